@@ -440,7 +440,7 @@ final class LogFollower implements AutoCloseable {
     Progress progress() {
         return new Progress(
                 start.recovery().filter(_ -> !hasPublished),
-                Streams.concat(auditor.status().stream(), copier.status().stream(), waits.problem().stream())
+                Streams.concat(auditor.status().stream(), copier.status().stream())
                         .toList(),
                 housekeeper.lockWait(),
                 standbys.problem().or(receipts::problem),

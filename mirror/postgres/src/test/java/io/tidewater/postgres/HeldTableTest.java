@@ -14,6 +14,7 @@ import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -34,7 +35,7 @@ class HeldTableTest {
 
     private static TestPostgres postgres;
     private MirrorRig rig;
-    private CompletableFuture<Void> reads;
+    private CompletableFuture<Void> reads = new CompletableFuture<>();
 
     @BeforeAll
     static void startPostgres() {
@@ -219,17 +220,98 @@ class HeldTableTest {
         assertThat(MirrorRig.table(rig.assertMirrored(), "hits").id()).isEqualTo(id);
     }
 
-    @Test
-    void statusNamesATableThatCannotBeHeldAndSoKeepsTheOthersWaiting() {
+    @ParameterizedTest
+    @CsvSource({"t, t1, DROP TABLE t2", "mails, mails, UPDATE mails SET n = 7 WHERE id = '1'"})
+    void aTableThatIsBeingRefilledKeepsNoOtherWaiting(String table, String leaf, String slow) {
         start();
-        CopyGate gate = rig.holdCopy("t1", 0);
-        rig.sql("ALTER TABLE t ALTER n TYPE int USING n + 1");
-        rig.awaitProblem("Copying public.t");
+        CopyGate gate = rig.holdCopy(leaf, 0);
+        rig.sql("ALTER TABLE %s ALTER n TYPE int USING n + 1".formatted(table));
+        rig.awaitProblem("Copying public." + table);
+        restartCapture();
 
-        rig.sql("DROP TABLE t2");
+        rig.sql(slow, "INSERT INTO other VALUES (1)");
 
-        rig.awaitProblem("while capture reads rows of public.t from the mirror");
+        awaitPosition();
         reads.complete(null);
+        gate.open();
+        rig.assertMirrored();
+    }
+
+    /** A resume cannot take up a commit of which only the second half waits. */
+    @ParameterizedTest
+    @CsvSource({"false, true", "true, false", "true, true"})
+    void aTableThatIsBeingCopiedKeepsNoOtherWaiting(boolean restarts, boolean inMidCommit) {
+        rig.sql("""
+                ALTER TABLE mails SET (fillfactor = 10); ALTER TABLE mails ADD pad text;
+                INSERT INTO mails SELECT g, 0, '', repeat('x', 500) FROM generate_series(10, 700) g;
+                INSERT INTO mails SELECT 'last', 0, concat(body), repeat('x', 500) FROM mails WHERE id = '1'""");
+        CopyGate gate = rig.holdCopy("mails", 1);
+        rig.install();
+        rig.startCapture();
+        rig.awaitCopiedRows(100);
+        restartCapture();
+        rig.sql("UPDATE mails SET n = 1 WHERE id = 'last'"); // It may take a resume to track the table.
+        int id = MirrorRig.table(rig.at(awaitPosition()), "mails").id();
+        rig.awaitProblem("%, ");
+        reads = rig.holdReadsOfRows();
+
+        rig.sql((inMidCommit ? "UPDATE mails SET id = 'moved' WHERE id = '10';" : "")
+                + "UPDATE mails SET n = 2 WHERE id = '1'");
+        rig.sql("DELETE FROM mails WHERE id = '1'; UPDATE mails SET id = '1' WHERE id = '2'");
+
+        awaitPosition();
+        if (restarts) {
+            restartCapture();
+        }
+        reads.complete(null);
+        gate.open();
+        Snapshot mirror = rig.assertMirrored();
+        FeedReplay.assertLeadsToTable(mirror, MirrorRig.table(mirror, "mails"));
+        assertThat(MirrorRig.table(mirror, "mails").id() != id)
+                .as("its copy began again")
+                .isEqualTo(restarts && inMidCommit);
+    }
+
+    /** The table does not fit the cache. It is held since a resume would start a copy over again. */
+    @Test
+    void aHeldTableOpensUnderSteadyUpdatesThatNeedLookups() throws Exception {
+        rig.set("source.max_table_wait", "1m");
+        rig.set("source.row_cache", "4MB");
+        rig.start();
+        CopyGate gate = rig.holdCopy("moods", 0);
+        rig.sql("ALTER TABLE moods DROP CONSTRAINT moods_pkey");
+        restartCapture();
+        awaitPosition();
+        rig.sql("""
+                CREATE TABLE busy (LIKE mails INCLUDING STORAGE, part int DEFAULT 1, PRIMARY KEY (id, part)) PARTITION BY LIST (part);
+                CREATE TABLE busy0 PARTITION OF busy FOR VALUES IN (0); CREATE TABLE busy1 PARTITION OF busy FOR VALUES IN (1);
+                INSERT INTO busy SELECT g / 80, 0, string_agg(md5(g::text), '') FROM generate_series(0, 239999) g GROUP BY 1""");
+        awaitPosition();
+        reads = rig.holdReadsOfRows();
+        rig.sql("UPDATE busy SET n = 1 WHERE id = '0'");
+        rig.awaitProblem("Holding public.busy");
+        rig.sql("TRUNCATE busy0", "TRUNCATE busy0"); // Over their scans, the cache sheds what the first has noted.
+        var updates = new AtomicInteger();
+        try (Connection writer = rig.connect()) {
+            CompletableFuture<?> writing = CompletableFuture.runAsync(() -> {
+                while (true) {
+                    try (var statement = writer.createStatement()) {
+                        statement.execute("UPDATE busy SET n = n + 1 WHERE id = '%d'; SELECT pg_sleep(0.002)"
+                                .formatted(updates.incrementAndGet() * 1009L % 3000));
+                    } catch (SQLException _) {
+                        return; // Closed.
+                    }
+                }
+            });
+            Eventually.until("updates come", () -> updates.get() > 10);
+            reads.complete(null);
+
+            Eventually.until("the table is open", () -> {
+                Snapshot now = rig.published();
+                return MirrorRig.isReadable(now, MirrorRig.table(now, "busy"));
+            });
+            assertThat(writing).isNotDone();
+        }
         gate.open();
         rig.assertMirrored();
     }
@@ -314,6 +396,13 @@ class HeldTableTest {
         rig.sql(slow);
         rig.awaitProblem("Holding public.%s, which cannot be read".formatted(table));
         return id;
+    }
+
+    /** That empties its cache of rows. */
+    private void restartCapture() {
+        awaitPosition();
+        rig.stopCaptureButKeepItsDisk();
+        rig.startCapture();
     }
 
     private Snapshot start() {

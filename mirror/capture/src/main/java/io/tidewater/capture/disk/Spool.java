@@ -110,9 +110,8 @@ public final class Spool implements AutoCloseable {
         }
     }
 
-    /** The messages that {@link #next} will give, which it leaves in place. Only once that has been called. */
+    /** The messages that {@link #next} will give, which it leaves in place. */
     public Iterator<byte[]> ahead() {
-        FileChannel channel = requireNonNull(open).channel();
         return new AbstractIterator<>() {
             private long left = size;
 
@@ -122,6 +121,8 @@ public final class Spool implements AutoCloseable {
                     return endOfData();
                 }
                 try {
+                    requireNonNull(open).out().flush();
+                    FileChannel channel = open.channel();
                     long at = channel.size() - left;
                     byte[] message =
                             read(channel, at + Integer.BYTES, Ints.fromByteArray(read(channel, at, Integer.BYTES)));

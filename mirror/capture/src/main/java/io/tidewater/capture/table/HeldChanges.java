@@ -2,6 +2,7 @@ package io.tidewater.capture.table;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Iterators;
 import com.google.common.collect.Streams;
 import io.tidewater.capture.disk.Spool;
 import io.tidewater.table.row.Operation;
@@ -86,7 +87,7 @@ public final class HeldChanges implements AutoCloseable {
 
     /** Of some partial updates that follow the change which was just removed. */
     public List<byte[]> formerKeys() {
-        return Streams.stream(reading.ahead())
+        return Streams.stream(Iterators.concat(reading.ahead(), writing.ahead()))
                 .limit(LOOK_AHEAD)
                 .map(HeldChanges::parse)
                 .filter(Change::isPartial)

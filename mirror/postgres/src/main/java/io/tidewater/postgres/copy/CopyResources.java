@@ -10,6 +10,7 @@ import io.tidewater.postgres.read.PageRange;
 import io.tidewater.postgres.rows.MirrorWriter;
 import io.tidewater.postgres.rows.RowLimit;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 
@@ -21,6 +22,8 @@ final class CopyResources implements AutoCloseable {
     final Environment environment;
     final MirrorWriter mirrorWriter;
     final Copier.Requests requests;
+    final Copier.Published published;
+    final Duration patience;
     final Surveyor surveyor;
     final CopyReaders readers;
     final LocalStore keys;
@@ -40,12 +43,15 @@ final class CopyResources implements AutoCloseable {
             SourceDatabase database,
             MirrorWriter mirrorWriter,
             Copier.Requests requests,
+            Copier.Published published,
             LongAdder copiedRows) {
         long rate = context.get(Settings.SOURCE_COPY_RATE);
         this.environment = context.environment();
         this.copiedRows = copiedRows;
         this.mirrorWriter = mirrorWriter;
         this.requests = requests;
+        this.published = published;
+        this.patience = context.get(Settings.SOURCE_MAX_TABLE_WAIT);
         this.rowLimit = RowLimit.of(context.config());
         this.workers = Math.toIntExact(context.get(Settings.SOURCE_COPY_WORKERS));
         this.folder = context.self().dataDir();

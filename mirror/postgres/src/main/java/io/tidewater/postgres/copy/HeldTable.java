@@ -6,26 +6,19 @@ import io.tidewater.postgres.rows.MirrorWriter;
 import io.tidewater.postgres.rows.RowScan;
 import io.tidewater.postgres.rows.StreamWaits.LaterScan;
 import io.tidewater.postgres.schema.MirroredTable;
-import io.tidewater.scan.snapshot.Snapshot;
 import io.tidewater.table.row.Operation;
 import io.tidewater.table.row.RowWriter;
-import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Works through the changes of a {@linkplain io.tidewater.capture.table.Phase#HELD held} table, in their order. Where one
- * needs rows of the mirror, it waits until those before it are published, and then scans. The table is still meanwhile,
- * so that scan sees exactly the rows that the change met at the source. A resume loses all this, and copies the table.
+ * needs rows of the mirror, it waits for a {@link PendingScan}. A resume loses all this, and copies the table.
  */
 final class HeldTable extends TableCopy {
-    private static final Duration TIME_PER_STEP = Duration.ofMillis(20);
-    private static final Duration SILENCE = Duration.ofMillis(1);
-
     /** What takes its turn among the changes of rows. */
     private sealed interface Queued {
         /** How many of those come before it. */
@@ -36,30 +29,25 @@ final class HeldTable extends TableCopy {
 
     private record QueuedTruncation(long after) implements Queued {}
 
-    /** @param after the end of the last commit that lacks some of the changes before it */
-    private record Due(long after, LaterScan scan) {}
-
-    private final Supplier<Snapshot> atLastCommit;
     private final HeldChanges held;
     private final Deque<Queued> queued = new ArrayDeque<>();
     private long passed;
-    private @Nullable Due due;
-    private @Nullable RowScan scan;
+    private final PendingScan scan;
 
     /** Whether the oldest change has had the scan that it needs. */
     private boolean isPrepared;
 
     private boolean hasLookedUp;
 
-    HeldTable(CopyResources resources, MirroredTable table, Supplier<Snapshot> atLastCommit) {
+    HeldTable(CopyResources resources, MirroredTable table) {
         super(resources, table.id());
-        this.atLastCommit = atLastCommit;
+        this.scan = new PendingScan(resources);
         this.held = new HeldChanges(resources::newFile);
         this.started = true;
     }
 
     void goOn(RowScan begun) {
-        scan = begun;
+        scan.goOn(begun);
     }
 
     void scanLater(LaterScan later) {
@@ -84,24 +72,7 @@ final class HeldTable extends TableCopy {
 
     @Override
     Outcome step(MirroredTable table, long streamedThrough, int piecesAhead) {
-        if (due != null) {
-            if (streamedThrough <= due.after()) {
-                return Outcome.IDLE;
-            }
-            scan = due.scan().apply(atLastCommit.get(), table);
-            due = null;
-        }
-        if (scan != null) {
-            long before = scan.rows();
-            RowScan.Outcome outcome = scan.advance(table, TIME_PER_STEP, SILENCE);
-            if (outcome == RowScan.Outcome.UNFINISHED) {
-                return scan.rows() > before ? Outcome.WORKED : Outcome.IDLE;
-            } else if (outcome == RowScan.Outcome.FAILED) {
-                throw new StartOver("the rows that a change needed could not be read from the mirror");
-            }
-            scan = null;
-        }
-        return passChanges(table, streamedThrough);
+        return scan.step(table, streamedThrough).orElseGet(() -> passChanges(table, streamedThrough));
     }
 
     private Outcome passChanges(MirroredTable table, long streamedThrough) {
@@ -118,9 +89,8 @@ final class HeldTable extends TableCopy {
                     ? Optional.of(((QueuedScan) queued.remove()).scan())
                     : preparationFor(table, held.peek());
             if (first.isPresent()) {
-                due = new Due(streamedThrough, first.get());
+                scan.schedule(streamedThrough, first.get());
                 isPrepared = !scanIsNext;
-                resources.requests.tick();
                 break;
             }
             bytes += pass(table, held.remove());
@@ -135,7 +105,10 @@ final class HeldTable extends TableCopy {
             return Optional.empty();
         } else if (change.operation() == Operation.DELETE && table.schema().hasRowId() && !writer.indexesRows(table)) {
             return Optional.of(writer::loadIndex);
-        } else if (!change.isPartial() || writer.omittedValues().knows(table, change.update())) {
+        } else if (!change.isPartial()
+                || (hasLookedUp
+                        ? scan.findsAtOnce(table, change.update(), held::formerKeys)
+                        : writer.omittedValues().knows(table, change.update()))) {
             return Optional.empty();
         }
         boolean isFirst = !hasLookedUp;
@@ -169,12 +142,12 @@ final class HeldTable extends TableCopy {
     @Override
     String describe(MirroredTable table) {
         return "Holding %s, which cannot be read meanwhile: %,d rows read from the mirror, %,d changes wait."
-                .formatted(table.source(), scan == null ? 0 : scan.rows(), held.size());
+                .formatted(table.source(), scan.rows(), held.size());
     }
 
     @Override
     public void close() {
-        try (var _ = scan) {
+        try (scan) {
             held.close();
         }
     }

@@ -41,7 +41,8 @@ import org.jspecify.annotations.Nullable;
  * <p>An update that leaves out large values cannot become an insert. Its row is owed until a piece brings those values.
  * It may have moved to a page that was read before, so further sweeps then read the rows that were written lately.
  *
- * <p>After a crash the mirror tells which keys it has. Until they are read, the table's changes wait on disk.
+ * <p>After a crash the mirror tells which keys it has. Until they are read, the table's changes wait on disk. So they
+ * do, and the pieces too, during a long look for the large values of a row that was copied before.
  */
 final class KeyedCopy extends TableCopy {
     private static final int MIN_FILTER_BITS = 1 << 16;
@@ -58,6 +59,13 @@ final class KeyedCopy extends TableCopy {
     private final Set<Long> group;
 
     private final HeldChanges held;
+    private final PendingScan lookup;
+
+    /** Whether the oldest held change has had its {@link #lookup}. */
+    private boolean hasLookedUp;
+
+    /** Where the commit of the last change that was passed on starts. */
+    private long passedCommit = -1;
 
     /** By the hash of a key: whether a change may have touched it. This spares most rows a look at the disk. */
     private final BitSet touched = new BitSet();
@@ -86,6 +94,7 @@ final class KeyedCopy extends TableCopy {
         this.key = new RowKey(table.schema());
         this.group = groupOf(table);
         this.held = new HeldChanges(resources::newFile);
+        this.lookup = new PendingScan(resources);
         this.filterMask =
                 Integer.highestOneBit(Math.clamp(pages * FILTER_BITS_PER_PAGE, MIN_FILTER_BITS, MAX_FILTER_BITS)) - 1;
     }
@@ -136,7 +145,7 @@ final class KeyedCopy extends TableCopy {
 
     @Override
     boolean isLoading() {
-        return loading != null;
+        return isHolding();
     }
 
     @Override
@@ -146,9 +155,10 @@ final class KeyedCopy extends TableCopy {
 
     @Override
     void change(MirroredTable table, long commit, int transaction, Operation operation, RowWriter row) {
-        if (loading != null) {
+        if (isHolding()) {
             held.add(new HeldChanges.Change(commit, transaction, operation, row));
         } else {
+            passedCommit = commit;
             pass(table, transaction, operation, row.buffer(), row.length());
         }
     }
@@ -157,11 +167,25 @@ final class KeyedCopy extends TableCopy {
     boolean change(
             MirroredTable table, long commit, int transaction, PartialUpdate update, Supplier<List<byte[]>> upcoming) {
         resources.mirrorWriter.omittedValues().requireTracked(table);
-        if (loading != null) {
+        if (commit != passedCommit) {
+            lookup.renewPatience();
+        }
+        if (isHolding() || !canPass(table, update, upcoming)) {
             held.add(new HeldChanges.Change(commit, transaction, Operation.UPDATE, true, update.toBytes()));
             return true;
         }
+        passedCommit = commit;
         return pass(table, transaction, update, upcoming);
+    }
+
+    private boolean isHolding() {
+        return loading != null || held.size() > 0;
+    }
+
+    private boolean canPass(MirroredTable table, PartialUpdate update, Supplier<List<byte[]>> upcoming) {
+        return !resources.published.takesCommits()
+                || given.stateOf(key.of(update.formerKey(), 0)) != GivenKeys.State.PRESENT
+                || lookup.findsAtOnce(table, update, upcoming);
     }
 
     private void pass(MirroredTable table, int transaction, Operation operation, byte[] row, int length) {
@@ -221,7 +245,16 @@ final class KeyedCopy extends TableCopy {
     @Override
     Outcome step(MirroredTable table, long streamedThrough, int piecesAhead) {
         if (loading != null) {
-            return loading.isDone() ? passHeld(table, loading) : Outcome.IDLE;
+            if (!loading.isDone()) {
+                return Outcome.IDLE;
+            }
+            PageSweep.resultOf(loading);
+            given.gave(GivenKeys.EARLIER);
+            loading = null;
+            return Outcome.WORKED;
+        }
+        if (isHolding()) {
+            return lookup.step(table, streamedThrough).orElseGet(() -> passHeld(table, streamedThrough));
         }
         boolean isFurther = furtherSweeps > 0;
         if (sweep == null) {
@@ -287,24 +320,29 @@ final class KeyedCopy extends TableCopy {
         }
     }
 
-    /** Stops only between commits, since a resume cannot take up half of one. */
-    private Outcome passHeld(MirroredTable table, CompletableFuture<?> loaded) {
-        PageSweep.resultOf(loaded);
-        given.gave(GivenKeys.EARLIER);
-        long commit = -1;
+    /** Only a lookup makes it stop inside a commit, since a resume cannot take up half of one. */
+    private Outcome passHeld(MirroredTable table, long streamedThrough) {
         for (long bytes = 0;
-                held.size() > 0 && (bytes < BYTES_PER_STEP || held.peek().commit() == commit); ) {
-            HeldChanges.Change change = held.remove();
+                held.size() > 0 && (bytes < BYTES_PER_STEP || held.peek().commit() == passedCommit); ) {
+            HeldChanges.Change change = held.peek();
+            if (change.isPartial() && !hasLookedUp && !canPass(table, change.update(), held::formerKeys)) {
+                hasLookedUp = true;
+                lookup.schedule(
+                        streamedThrough,
+                        (mirror, now) -> resources
+                                .mirrorWriter
+                                .omittedValues()
+                                .lookUpHeld(mirror, now, change.update(), held.formerKeys(), false));
+                break;
+            }
+            hasLookedUp = false;
+            passedCommit = held.remove().commit();
             if (!change.isPartial()) {
                 pass(table, change.transaction(), change.operation(), change.row(), change.row().length);
             } else if (!pass(table, change.transaction(), change.update(), held::formerKeys)) {
                 throw new StartOver("an updated row was not in its copy");
             }
-            commit = change.commit();
             bytes += change.row().length;
-        }
-        if (held.size() == 0) {
-            loading = null;
         }
         return Outcome.WORKED;
     }
@@ -352,7 +390,8 @@ final class KeyedCopy extends TableCopy {
     @Override
     CopyProgress progress() {
         OptionalLong waiting = held.size() > 0 ? OptionalLong.of(held.peek().commit()) : OptionalLong.empty();
-        return progress(true, horizon(), waiting, owedRows > 0 || owesUnknownRows);
+        return progress(
+                !waiting.equals(OptionalLong.of(passedCommit)), horizon(), waiting, owedRows > 0 || owesUnknownRows);
     }
 
     /** Too early a horizon only costs time. */
@@ -371,6 +410,7 @@ final class KeyedCopy extends TableCopy {
     public void close() {
         closed = true;
         try (held;
+                lookup;
                 given) {
             pause();
         }

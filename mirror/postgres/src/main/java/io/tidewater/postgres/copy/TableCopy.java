@@ -129,7 +129,7 @@ abstract sealed class TableCopy implements AutoCloseable permits KeyedCopy, Keyl
         return false;
     }
 
-    /** Whether it is still finding out what an earlier attempt has copied. */
+    /** Whether it is still finding out which rows or values the mirror has. */
     boolean isLoading() {
         return false;
     }

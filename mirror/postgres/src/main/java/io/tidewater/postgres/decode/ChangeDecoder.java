@@ -160,11 +160,9 @@ public final class ChangeDecoder {
             if (!mayComplete(table, update)) {
                 return false;
             }
-            boolean fits = waits.outlast(
-                    table,
-                    () -> isDiverted
-                            ? copier.change(table, startOfCommit, transaction, update, () -> upcomingKeys(table))
-                            : mirrorWriter.update(table, update, () -> upcomingKeys(table), limit));
+            boolean fits = isDiverted
+                    ? copier.change(table, startOfCommit, transaction, update, () -> upcomingKeys(table))
+                    : mirrorWriter.update(table, update, () -> upcomingKeys(table), limit);
             return fits || misfit("an update left out a large value that the mirror lacks, or makes its row too large");
         }
 
@@ -339,16 +337,20 @@ public final class ChangeDecoder {
         if (isRebuilding.getAsBoolean()) {
             return !values.startTracking(table) || misfit(OmittedValues.WHY_NEEDED);
         }
-        if (!isDiverted && !values.knows(table, update)) {
-            isDiverted = (values.tracks(table) ? isSlowToLookUp(table, update) : copier.wouldLoseMuch())
-                    && copier.hold(table, OmittedValues.WHY_NEEDED);
+        if (isDiverted || values.knows(table, update)) {
+            return true;
+        } else if (!values.tracks(table)) {
+            isDiverted = copier.wouldLoseMuch() && copier.hold(table, OmittedValues.WHY_NEEDED);
+            return true;
         }
-        return true;
-    }
-
-    private boolean isSlowToLookUp(MirroredTable table, PartialUpdate update) {
-        try (RowScan scan = mirrorWriter.omittedValues().lookUp(table, update, upcomingKeys(table))) {
-            return waits.attempt(table, scan) == RowScan.Outcome.UNFINISHED;
+        try (RowScan scan = values.lookUp(table, update, upcomingKeys(table))) {
+            if (waits.attempt(table, scan) != RowScan.Outcome.UNFINISHED) {
+                return true;
+            }
+            isDiverted = copier.hold(table, OmittedValues.WHY_NEEDED);
+            return isDiverted
+                    || waits.lastAttempt(table, scan) != RowScan.Outcome.UNFINISHED
+                    || misfit(OmittedValues.WHY_NEEDED);
         }
     }
 

@@ -30,6 +30,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -148,7 +149,7 @@ public final class OmittedValues implements AutoCloseable {
     /** What {@link #complete} would look up, for a tracked table. It is good only until the next commit. */
     public RowScan lookUp(MirroredTable table, PartialUpdate update, List<byte[]> upcoming) {
         lookups.increment();
-        return noting(currentMirror(), table.schema(), unknownKeys(table.schema(), update, upcoming));
+        return noting(table.schema(), unknownKeys(table.schema(), update, upcoming));
     }
 
     /**
@@ -164,7 +165,10 @@ public final class OmittedValues implements AutoCloseable {
             mirror = null; // It lacks rows that were not noted.
         }
         boolean all = mayNoteAll && recent.hasRoomFor(exact.summary(table.id()).targetBytes());
-        return noting(exact, table.schema(), all ? List.of() : unknownKeys(table.schema(), update, upcoming));
+        // Beside an attached partition that waits, the others go on, and the newer notes of their rows may expire.
+        BooleanSupplier isValid =
+                () -> table.lacking().isEmpty() || exact.position().value() >= recent.completeAfter();
+        return noting(exact, table.schema(), all ? List.of() : unknownKeys(table.schema(), update, upcoming), isValid);
     }
 
     private List<List<Value>> unknownKeys(TableSchema schema, PartialUpdate update, List<byte[]> upcoming) {
@@ -200,22 +204,26 @@ public final class OmittedValues implements AutoCloseable {
             if (attempt > 0) {
                 mirror = null; // It has expired, or is older than the piece of a copy that brought the row.
             }
-            try (RowScan scan = noting(currentMirror(), table.schema(), keys)) {
+            try (RowScan scan = noting(table.schema(), keys)) {
                 var _ = scan.finish(table);
             }
         }
     }
 
+    private RowScan noting(TableSchema now, List<List<Value>> keys) {
+        return noting(currentMirror(), now, keys, () -> true);
+    }
+
     /** @param keys none for every row */
-    private RowScan noting(Snapshot snapshot, TableSchema now, List<List<Value>> keys) {
+    private RowScan noting(Snapshot snapshot, TableSchema now, List<List<Value>> keys, BooleanSupplier isValid) {
         List<RowScan.Part> parts = snapshot.tables().stream()
                 .filter(table -> table.id() == now.id())
-                .map(schema -> noting(schema, now, keys))
+                .map(schema -> noting(schema, now, keys, isValid))
                 .toList();
         return new RowScan(environment, snapshot, parts, () -> {});
     }
 
-    private RowScan.Part noting(TableSchema schema, TableSchema now, List<List<Value>> keys) {
+    private RowScan.Part noting(TableSchema schema, TableSchema now, List<List<Value>> keys, BooleanSupplier isValid) {
         // A key's type may have been widened since, and then its values have another form.
         boolean sameForm = Streams.zip(
                         schema.keyColumns().stream(),
@@ -232,6 +240,9 @@ public final class OmittedValues implements AutoCloseable {
                 schema.id(), schema.columns().stream().map(Column::id).toList(), new Filter.And(parts));
         var writer = new RowWriter();
         return new RowScan.Part(request, (_, columns, row) -> {
+            if (!isValid.getAsBoolean()) {
+                return false;
+            }
             writer.begin(columns.size());
             columns.forEach(column -> writer.add(column.value(row)));
             noteUnlessNewer(schema, writer);

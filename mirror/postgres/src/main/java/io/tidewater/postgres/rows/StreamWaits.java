@@ -2,19 +2,17 @@ package io.tidewater.postgres.rows;
 
 import io.tidewater.base.Environment;
 import io.tidewater.postgres.schema.MirroredTable;
-import io.tidewater.postgres.schema.SourceTable;
 import io.tidewater.scan.snapshot.Snapshot;
 import java.time.Duration;
-import java.util.Optional;
 import java.util.function.BiFunction;
-import java.util.function.BooleanSupplier;
 
 /**
  * Bounds how long the stream waits for rows of the mirror. A scan that ends in time is part of the commit that needed it.
  * Otherwise its table is {@linkplain io.tidewater.capture.table.Phase#HELD held}, and the others go on.
  */
 public final class StreamWaits {
-    private static final Duration NOTABLE_WAIT = Duration.ofSeconds(5);
+    /** A table that cannot be held is copied again, which is worth a wait of this many times the patience. */
+    private static final int WORTH_OF_A_COPY = 8;
 
     /** Makes a scan of a held table, from a snapshot that has all its changes so far. */
     public interface LaterScan extends BiFunction<Snapshot, MirroredTable, RowScan> {}
@@ -31,13 +29,10 @@ public final class StreamWaits {
         void scanLater(MirroredTable table, LaterScan scan);
     }
 
-    private record Wait(SourceTable table, long sinceNanos) {}
-
     private final Environment environment;
     private final Duration patience;
     private final Holder holder;
     private long waitedNanos;
-    private volatile Optional<Wait> waiting = Optional.empty();
 
     /** @param patience for each commit */
     public StreamWaits(Environment environment, Duration patience, Holder holder) {
@@ -60,14 +55,23 @@ public final class StreamWaits {
 
     /** Takes the scan as far as this commit's patience goes. */
     public RowScan.Outcome attempt(MirroredTable table, RowScan scan) {
+        return attempt(table, scan, patience);
+    }
+
+    /** The same for a table that cannot be held. */
+    public RowScan.Outcome lastAttempt(MirroredTable table, RowScan scan) {
+        return attempt(table, scan, patience.multipliedBy(WORTH_OF_A_COPY));
+    }
+
+    private RowScan.Outcome attempt(MirroredTable table, RowScan scan, Duration limit) {
         long start = environment.nanoTime();
-        Duration left = patience.minusNanos(waitedNanos);
+        Duration left = limit.minusNanos(waitedNanos);
         RowScan.Outcome outcome = scan.advance(table, left, left);
         waitedNanos += environment.nanoTime() - start;
         return outcome;
     }
 
-    /** Returns false if the scan has failed, which leaves the table wrong. Else it is done, or goes on while the table is held. */
+    /** Returns false if the scan has failed or was given up, which leaves the table wrong. Else it is done, or goes on while the table is held. */
     public boolean finishOrHold(MirroredTable table, RowScan scan, String cause) {
         RowScan.Outcome outcome = attempt(table, scan);
         if (outcome == RowScan.Outcome.UNFINISHED && holder.hold(table, cause)) {
@@ -75,29 +79,7 @@ public final class StreamWaits {
             return true;
         }
         try (scan) {
-            return outcome == RowScan.Outcome.UNFINISHED
-                    ? outlast(table, () -> scan.finish(table) == RowScan.Outcome.DONE)
-                    : outcome == RowScan.Outcome.DONE;
+            return (outcome == RowScan.Outcome.UNFINISHED ? lastAttempt(table, scan) : outcome) == RowScan.Outcome.DONE;
         }
-    }
-
-    /** Does work that may wait for rows without a bound, as for a table that is not live and so cannot be held. */
-    public boolean outlast(MirroredTable table, BooleanSupplier work) {
-        waiting = Optional.of(new Wait(table.source(), environment.nanoTime() - waitedNanos));
-        try {
-            return work.getAsBoolean();
-        } finally {
-            waiting = Optional.empty();
-        }
-    }
-
-    /** A sentence on a long wait. Any thread may ask. */
-    public Optional<String> problem() {
-        return waiting.filter(it -> environment.nanoTime() - it.sinceNanos() > NOTABLE_WAIT.toNanos())
-                .map(it -> "All tables have waited %d s while capture reads rows of %s from the mirror."
-                        .formatted(
-                                Duration.ofNanos(environment.nanoTime() - it.sinceNanos())
-                                        .toSeconds(),
-                                it.table()));
     }
 }
