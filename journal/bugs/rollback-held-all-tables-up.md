@@ -8,6 +8,7 @@
 
 **Fix.** Undone rows are dropped, and the rest is used. Ahead of each block and of the commit, `pg_xact_status` tells which subtransactions have aborted, so reported and unreported rollbacks take one path.
 `Savepoints` ends a chunk at a savepoint every 4 MB at most, and keeps the messages after it on disk. So a rollback into the middle of a stored chunk works too, which 0.5.0 read again.
+Nor does a partition that others attach or detach meanwhile have it read again, unless it has truncated a table.
 A block that may have missed DDL now counts only if another follows it. After a rollback, later DDL on a mirrored table counts as a trace of undone DDL, which it could have wiped out.
 
 | only reasoned | why not |

@@ -14,6 +14,7 @@ import java.util.Random;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Transactions that PostgreSQL streams while they are open, which here is from about 500 rows. */
@@ -157,6 +158,27 @@ class OpenTransactionsTest extends OnEachVersion {
         rig.stopCapture();
         rig.startCapture();
         assertThat(ids(rig.assertMirrored())).isEqualTo(ids);
+    }
+
+    /** Truncating the only partition empties the table only if no other has come by the commit. */
+    @ParameterizedTest
+    @CsvSource({"SELECT, 0", "TRUNCATE old, 1"})
+    void aPartitionThatIsAttachedBesideALoadNeedsNoSecondReading(String first, int rereads) throws SQLException {
+        rig.sql("""
+                CREATE TABLE split (LIKE t INCLUDING ALL) PARTITION BY RANGE (id);
+                CREATE TABLE old PARTITION OF split FOR VALUES FROM (0) TO (9000)""");
+        rig.settled();
+        try (var session = new OpenSession(rig)) {
+            session.stream(first, insert("old", 1, 3000));
+            rig.sql(
+                    "ALTER TABLE split ATTACH PARTITION t FOR VALUES FROM (9000) TO (9999)",
+                    insert("split", 9000, 9001));
+            session.stream(insert("old", 3001, 6000));
+            session.run("COMMIT");
+        }
+
+        rig.assertMirrored();
+        assertThat(rig.report().gauge("transactions_read_again_total")).hasValue(rereads);
     }
 
     @Test

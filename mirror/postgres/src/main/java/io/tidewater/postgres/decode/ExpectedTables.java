@@ -122,7 +122,12 @@ final class ExpectedTables {
 
     /** Whether rows that went early are in their right place, given the table to which their relation belongs now. */
     boolean holds(Assumed assumed, @Nullable MirroredTable now) {
-        return assumed.table().equals(now) && takesEarlyRows(assumed.table());
+        // A truncation of all partitions went early as one of the table.
+        return now != null
+                && takesEarlyRows(now)
+                && (assumed.table().equals(now)
+                        || (assumed.table().differsOnlyInPartitions(now)
+                                && steps.stream().noneMatch(Truncated.class::isInstance)));
     }
 
     /** A table that has changed under the rows that came before the transaction's first notice. */

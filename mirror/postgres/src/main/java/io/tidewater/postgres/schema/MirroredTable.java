@@ -121,6 +121,12 @@ public record MirroredTable(
         return new MirroredTable(source.without(partitions), schema, startedEmpty, textColumns, labels, lacking);
     }
 
+    /** Whether the two are the same but for partitions that only one has. */
+    public boolean differsOnlyInPartitions(MirroredTable other) {
+        Set<Long> unshared = Sets.symmetricDifference(source.partitionOids(), other.source.partitionOids());
+        return without(unshared).equals(other.without(unshared));
+    }
+
     /** Whether this leaf's rows have yet to be copied. */
     public boolean lacks(long leaf) {
         return !lacking.isEmpty() && lacking.stream().anyMatch(group -> group.contains(leaf));
