@@ -98,11 +98,14 @@ final class Transaction {
 
     void afterPreparing(Prepared prepared) {
         if (status == TransactionStatus.BLOCK
-                && mode().isolation().keepsSnapshot()
                 && prepared instanceof Prepared.OfSession it
                 && it.statement().isQuery()) {
-            enterSession();
-            it.statement().fixSnapshot();
+            if (mode().isolation().keepsSnapshot()) {
+                enterSession();
+                it.statement().fixSnapshot();
+            } else if (it.statement().startsWhenBound()) {
+                enterSession();
+            }
         }
     }
 

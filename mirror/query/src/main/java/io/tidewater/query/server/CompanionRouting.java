@@ -5,6 +5,7 @@ import io.tidewater.companion.schema.Declined;
 import io.tidewater.companion.schema.SqlText;
 import io.tidewater.pgsql.PgException;
 import io.tidewater.pgsql.SqlState;
+import io.tidewater.pgsql.codec.EncodedValues;
 import io.tidewater.pgsql.type.Field;
 import io.tidewater.pgsql.type.PgType;
 import io.tidewater.pgsql.type.Values;
@@ -58,6 +59,21 @@ final class CompanionRouting {
     }
 
     Statement prepare(String sql, List<PgType> declaredTypes, Supplier<Statement> inMirror) {
+        try {
+            return route(sql, declaredTypes, inMirror);
+        } catch (PgException e) {
+            if (!isOn || !mayRunLater(sql, e)) {
+                throw e;
+            }
+            return SessionStatement.withoutQuery(
+                    SessionStatement.Kind.COPY,
+                    declaredTypes,
+                    List::of,
+                    () -> route(sql, List.of(), inMirror).execute(new EncodedValues()));
+        }
+    }
+
+    private Statement route(String sql, List<PgType> declaredTypes, Supplier<Statement> inMirror) {
         if (!isOn) {
             return inMirror.get();
         } else if (temporaryNames.occurIn(sql, declaredTypes)) {
@@ -76,6 +92,12 @@ final class CompanionRouting {
             }
             throw e;
         }
+    }
+
+    /** PostgreSQL looks up the tables of these commands only when they run, by when a temporary one may have been created. */
+    private static boolean mayRunLater(String sql, PgException error) {
+        return (error.state() == SqlState.UNDEFINED_TABLE || error.state() == SqlState.READ_ONLY_SQL_TRANSACTION)
+                && SqlText.of(sql).isKeyword(0, "copy", "truncate", "alter", "drop");
     }
 
     /** @param refusal what the dialect's parser makes of a statement that has others before or after it */

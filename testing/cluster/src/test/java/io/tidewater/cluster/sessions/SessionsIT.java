@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -38,6 +39,7 @@ class SessionsIT {
     private static final String TWIN = "twin";
 
     private static final int STEPS = 50;
+    private static final Pattern USES_OLD_PORTAL = Pattern.compile("> (describe P|execute) -.*");
     private static final Set<String> PORTAL_ERRORS = Set.of("error 08P01", "error 34000", "error 42P03", "error 55000");
     private static final List<String> REPORTED =
             List.of("TimeZone", "DateStyle", "IntervalStyle", "client_encoding", "application_name");
@@ -164,6 +166,10 @@ class SessionsIT {
             String step = steps.draw(kind + "_opening");
             boolean failed = false;
             for (int number = 0; number < STEPS; number++) {
+                if (failed && USES_OLD_PORTAL.matcher(step).matches()) {
+                    return number; // PostgreSQL may have kept that of a simple query which failed, and 18 can crash on
+                    // it.
+                }
                 List<String> expected = withParameters(both.source, step);
                 List<String> actual = withParameters(both.mirror, step);
                 taken.add(step + "    -- " + expected);
