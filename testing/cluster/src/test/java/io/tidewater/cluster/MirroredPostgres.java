@@ -83,6 +83,13 @@ public record MirroredPostgres(TestPostgres postgres, TestCluster cluster, Strin
         return live;
     }
 
+    /** Of a counter, over all nodes. */
+    public long total(String counter) {
+        return cluster.reports().stream()
+                .mapToLong(node -> node.gauges().getOrDefault(counter, 0).longValue())
+                .sum();
+    }
+
     /** Runs generated queries on both, which must hold the {@link Samples}. */
     public Report compare(Campaign campaign, String locale) throws InterruptedException, ExecutionException {
         return campaign.run(() -> inText(source()), () -> inText(live()), probe -> askVersion18(probe, locale));

@@ -26,8 +26,7 @@ class FuzzIT {
             ? List.of(campaign("query", 10_000), campaign("ledger_query", 500))
             : List.of(campaign(System.getProperty("fuzz.kind"), 10_000));
 
-    /** The companion would answer what the dialect refuses, and so hide how much that is. */
-    private static final List<String> OPTIONS = List.of("--query-nodes=1", "--set=companion.programs=off");
+    private static final String COMPANION_RUNS = "companion_runs_total";
 
     private static Campaign campaign(String kind, long queries) {
         return new Campaign(
@@ -39,18 +38,21 @@ class FuzzIT {
 
     @Test
     void noGeneratedQueryGetsAnotherAnswer(@TempDir Path folder) throws Exception {
-        MirroredPostgres.with(folder, LOCALE, OPTIONS, Samples::create, Samples::change, both -> {
+        MirroredPostgres.with(folder, LOCALE, Samples::create, Samples::change, both -> {
             for (QueryExecutor executor : QueryExecutor.values()) {
                 knownCasesAgree(both, executor);
             }
             for (Campaign campaign : CAMPAIGNS) {
+                long earlier = both.total(COMPANION_RUNS);
                 Report report = both.compare(campaign, LOCALE);
+                long ofCompanion = both.total(COMPANION_RUNS) - earlier;
                 report.save(Path.of("target", "differential", "fuzz.txt"));
 
                 assertThat(report.describe(Outcome.DIFFERENT)).as("%s", report).isEmpty();
                 // Single seeds are run to reproduce a finding, and may well be refused.
-                assertThat(report.count(Outcome.EQUAL)).as("%s", report).isGreaterThanOrEqualTo((int)
-                        (campaign.queries() / 100 * 70 * QueryExecutor.values().length));
+                assertThat(Math.max(0, report.count(Outcome.EQUAL) - ofCompanion))
+                        .as("%s", report)
+                        .isGreaterThanOrEqualTo((int) (campaign.queries() / 100 * 70 * QueryExecutor.values().length));
             }
         });
     }

@@ -44,8 +44,8 @@ class RoutesFuzzIT {
 
         assertThat(report.describe(Outcome.DIFFERENT)).as("%s", report).isEmpty();
         assertThat(report.count(Outcome.REFUSED)).as("%s", report).isLessThan(report.count(Outcome.EQUAL) / 10);
-        assertThat(total(both, "companion_runs_total")).isPositive();
-        assertThat(total(both, "java_answers_total")).isPositive();
+        assertThat(both.total("companion_runs_total")).isPositive();
+        assertThat(both.total("java_answers_total")).isPositive();
     }
 
     /** Only rounds in which a good part of the answers were maintained count. */
@@ -59,18 +59,12 @@ class RoutesFuzzIT {
                     UPDATE people SET id = id + 1000 WHERE id %% 1000 = 20 + %1$d %% 70;
                     UPDATE teams SET id = 9 - id WHERE id > 3""".formatted(round));
             both.cluster().awaitPostgres();
-            long before = total(both, "maintained_answers_total");
+            long before = both.total("maintained_answers_total");
             Report report = both.compare(campaign, LOCALE);
             assertThat(report.describe(Outcome.DIFFERENT))
                     .as("round %d: %s", round, report)
                     .isEmpty();
-            counted += total(both, "maintained_answers_total") - before >= RECURRING / 2 ? 1 : 0;
+            counted += both.total("maintained_answers_total") - before >= RECURRING / 2 ? 1 : 0;
         }
-    }
-
-    private static long total(MirroredPostgres both, String counter) {
-        return both.cluster().reports().stream()
-                .mapToLong(node -> node.gauges().getOrDefault(counter, 0).longValue())
-                .sum();
     }
 }

@@ -93,7 +93,7 @@ record Judge(Connection postgres, Connection tidewater, Function<Probe, Answer> 
                             state + " for " + failure.sqlState(),
                             "expected " + failure.message() + "\n     but got " + ours.message());
         }
-        return errors.canRaise(ours)
+        return errors.canRaise(ours) || errors.arisesInOrderOfKey(ours)
                 ? Verdict.of(Outcome.ONE_SKIPPED_AN_ERROR, "PostgreSQL skipped " + state)
                 : new Verdict(Outcome.DIFFERENT, "failed with " + state, ours.message());
     }

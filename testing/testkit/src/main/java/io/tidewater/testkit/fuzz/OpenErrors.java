@@ -42,6 +42,14 @@ final class OpenErrors {
                 && query.drawn().anyMatch(part -> failures(part, failure).containsValue(failure.sqlState()));
     }
 
+    /** Whether PostgreSQL raises it too once it meets the rows in the companion's order. A sum of intervals can overflow on its way. */
+    boolean arisesInOrderOfKey(Failure failure) {
+        String sorted = "WITH samples AS (TABLE samples ORDER BY id) SELECT * FROM (%s) q".formatted(query.text());
+        return arisesFromData(failure)
+                && Answer.of(postgres, Judge.probe(sorted)) instanceof Failure theirs
+                && theirs.sqlState().equals(failure.sqlState());
+    }
+
     /** Whether a query that fails in PostgreSQL has this fault too, which shows on some row or once the others are mended. */
     boolean hides(Failure failure) {
         return query.body().drawn().anyMatch(part -> failures(part, "").containsValue(failure.sqlState()))
