@@ -65,7 +65,6 @@ final class ScanOrder {
         if (type.kind().isNumber() || type.kind().isDateTime() || type.is(Kind.UUID) || type.is(Kind.BOOL)) {
             return name;
         }
-        String text = type.is(Kind.ARRAY) ? name + "::pg_catalog.text" : "pg_catalog.concat(" + name + ")";
-        return "pg_catalog.convert_to(%s, 'UTF8'), %s IS NULL".formatted(text, name);
+        return "pg_catalog.convert_to(pg_catalog.concat(%s), 'UTF8'), %<s IS NULL".formatted(name);
     }
 }
