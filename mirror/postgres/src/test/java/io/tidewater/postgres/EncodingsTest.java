@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.scan.snapshot.Snapshot;
 import io.tidewater.table.schema.TableSchema;
+import io.tidewater.testkit.KnownBug;
 import io.tidewater.testkit.Slow;
 import java.nio.file.Path;
 import java.util.List;
@@ -50,6 +51,21 @@ class EncodingsTest extends OnEachVersion {
                     .isEqualTo(tables);
             assertThat(legacy.report().gauge("failed_catch_ups_total").orElseThrow())
                     .isZero();
+        }
+    }
+
+    @Test
+    @KnownBug(value = "Two codes of one character become one text in UTF-8", failsWith = "distinct texts")
+    void twoCodesOfOneCharacterStayApart(@TempDir Path folder) throws Exception {
+        try (var legacy = new MirrorRig(postgres, folder, "ENCODING EUC_JP TEMPLATE template0")) {
+            legacy.sql("CREATE TABLE t (s) AS VALUES (E'\\xad\\xe2'), (E'\\x8f\\xa2\\xf1')");
+            legacy.start();
+            Snapshot mirror = legacy.settled();
+
+            assertThat(legacy.query("SELECT count(DISTINCT s) FROM t")).containsExactly("2");
+            assertThat(MirrorRig.rows(mirror, mirror.tables().getFirst()))
+                    .as("distinct texts")
+                    .doesNotHaveDuplicates();
         }
     }
 

@@ -9,6 +9,7 @@ import com.google.common.base.Equivalence;
 import com.google.common.base.Splitter;
 import io.tidewater.cluster.TestCluster;
 import io.tidewater.testkit.Eventually;
+import io.tidewater.testkit.KnownBug;
 import io.tidewater.testkit.ResultRows;
 import io.tidewater.testkit.TestPostgres;
 import io.tidewater.testkit.corpus.Corpus;
@@ -218,6 +219,13 @@ class CompanionIT {
             assertThat(rows(live, """
                     SELECT (SELECT sum(x) FROM waves WHERE n > 0) = (SELECT sum(x) FROM waves WHERE n > -1) WHERE hashtext('') IS NOT NULL""")).as("two sums").containsExactly("t");
         }
+    }
+
+    @Test
+    @KnownBug(value = "The numbers of a partition's columns are not mirrored", failsWith = "ordinal_position")
+    void aPartitionHasItsOwnNumbersOfColumns() throws SQLException {
+        aScriptGetsTheSourcesAnswersInEachProtocol(
+                "SELECT column_name::text, ordinal_position::int FROM information_schema.columns WHERE table_name = 'legs_all' ORDER BY 1");
     }
 
     @Test

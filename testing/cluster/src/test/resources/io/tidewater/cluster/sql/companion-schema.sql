@@ -92,3 +92,4 @@ CREATE FUNCTION count_lasting_events() RETURNS bigint LANGUAGE sql SECURITY DEFI
 CREATE FUNCTION count_bound_events() RETURNS bigint RETURN (SELECT count(*) FROM events);
 CREATE VIEW event_count AS SELECT count_events();
 CREATE TABLE tides AS SELECT id, sin(id) * 1e6 AS height, (id % 7)::text AS place FROM generate_series(1, 300000) id; ALTER TABLE tides ADD PRIMARY KEY (id), SET (parallel_workers = 0);
+CREATE TABLE legs (a int, b int) PARTITION BY LIST (a); CREATE TABLE legs_all (b int, a int); ALTER TABLE legs ATTACH PARTITION legs_all DEFAULT;
