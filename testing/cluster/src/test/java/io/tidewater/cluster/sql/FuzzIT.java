@@ -52,7 +52,7 @@ class FuzzIT {
                 // Single seeds are run to reproduce a finding, and may well be refused.
                 assertThat(Math.max(0, report.count(Outcome.EQUAL) - ofCompanion))
                         .as("%s", report)
-                        .isGreaterThanOrEqualTo((int) (campaign.queries() / 100 * 70 * QueryExecutor.values().length));
+                        .isGreaterThanOrEqualTo(campaign.queries() / 100 * 70 * QueryExecutor.values().length);
             }
         });
     }
