@@ -21,7 +21,6 @@ import io.tidewater.scan.split.TableAt;
 import io.tidewater.scan.split.TableParts;
 import io.tidewater.scan.view.TableCaches;
 import io.tidewater.table.filter.Filter;
-import io.tidewater.table.filter.Gap;
 import io.tidewater.table.metalog.ChangeColumns;
 import io.tidewater.table.metalog.SchemaChange;
 import io.tidewater.table.metalog.Segment;
@@ -242,9 +241,7 @@ public final class MirrorSnapshot implements Snapshot, TablesAtBatch {
 
     private TableSchema checked(ScanRequest request) {
         TableSchema table = schemas.table(request);
-        if (Gap.of(table).isEmpty()
-                && table.columns().stream()
-                        .allMatch(column -> Refill.since(column).isEmpty())) {
+        if (!request.feed() && !Refill.isAwaitedIn(table)) {
             whole.add(table.id());
         }
         return table;

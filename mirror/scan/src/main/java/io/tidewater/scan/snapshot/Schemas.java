@@ -85,10 +85,9 @@ public record Schemas(
                     ReadException.Reason.INCOMPLETE,
                     "materialized view \"%s\" has not been populated".formatted(table.name()));
         }
-        // A partition's rows reach the feed as they are copied. Unverified ones may have changed without an entry.
-        if (request.feed()
-                ? !Gap.unverified(table).isEmpty()
-                : !Gap.of(table).stream().allMatch(gap -> gap.isMissedBy(request.filter(), table))) {
+        // Unverified rows may have changed without an entry.
+        if ((request.feed() && !Gap.unverified(table).isEmpty())
+                || !Gap.of(table).stream().allMatch(gap -> gap.isMissedBy(request.filter(), table))) {
             throw new ReadException(
                     ReadException.Reason.INCOMPLETE,
                     Gap.unverified(table).isEmpty()
@@ -98,7 +97,7 @@ public record Schemas(
                                     .formatted(table.name()));
         }
         for (Column column : table.columns()) {
-            if (Refill.since(column).isPresent() && !request.feed() && request.uses(column.id())) {
+            if (Refill.since(column).isPresent() && request.uses(column.id())) {
                 throw new ReadException(
                         ReadException.Reason.INCOMPLETE,
                         "column \"%s\" of table \"%s\" was rewritten, and is still being copied from the source"

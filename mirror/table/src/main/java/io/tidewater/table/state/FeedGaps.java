@@ -32,7 +32,9 @@ public record FeedGaps(List<Gap> all) {
         }
 
         public Range<Long> positions() {
-            return Range.closed(after.position().value() + 1, through.position().value());
+            return Range.closed(
+                    after.equals(Commit.NONE) ? 0 : after.position().value() + 1,
+                    through.position().value());
         }
 
         /** Those that its entries may have had. */
