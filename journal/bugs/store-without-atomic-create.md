@@ -7,3 +7,6 @@
 **Test.** `CreateRaceTest`.
 
 **Not covered.** A node starts while its test runs, so that it can start while the store is away. A store whose race is rarer than about one in ten can pass.
+
+**A later step.** A writer now reads its own slot beside the two before it, and does not try one that is another's. So a stale writer overwrites nothing even if the store ignores the condition (`ChainTest.aStaleWriterOverwritesNothingThoughTheStoreIgnoresTheCondition`). That costs one more small request for each entry, beside the others.
+Two writers that both find the slot empty can still both win. Reading the slot back would only narrow that, since the second write may land at any later time.

@@ -209,8 +209,16 @@ public final class Chain {
 
     /** Whether the entry is now part of the chain. After a {@link StoreException} it may yet be, so ask again. */
     boolean create(Entry entry) {
-        requireNoHoleBefore(entry);
-        return offer(entry);
+        long slot = entry.slot().value();
+        List<Long> recent = LongStream.of(slot, slot - 1, slot - 2)
+                .filter(it -> it > 0)
+                .boxed()
+                .toList();
+        List<Optional<UUID>> ids = environment.inParallel(recent, this::idAt);
+        requireNoHoleBefore(entry, ids.subList(1, ids.size()));
+        // Some stores ignore the condition while they cannot read, so a slot that is seen to be another's is not even
+        // tried.
+        return ids.getFirst().stream().allMatch(entry.id()::equals) && offer(entry);
     }
 
     private boolean offer(Entry entry) {
@@ -233,14 +241,13 @@ public final class Chain {
     /**
      * A bucket that is restored loses the end of the chain, and whatever was written after that hole could never be read.
      * Two entries are looked for, since the last may have landed just after the restore.
+     *
+     * @param ids those found in the slots before it, the newest first
      */
-    private void requireNoHoleBefore(Entry entry) {
+    private void requireNoHoleBefore(Entry entry, List<Optional<UUID>> ids) {
         long last = entry.slot().value() - 1;
-        List<Long> recent =
-                LongStream.of(last, last - 1).filter(slot -> slot > 0).boxed().toList();
-        List<Optional<UUID>> ids = environment.inParallel(recent, this::idAt);
-        for (int i = 0; i < recent.size(); i++) {
-            long slot = recent.get(i);
+        for (int i = 0; i < ids.size(); i++) {
+            long slot = last - i;
             if (ids.get(i)
                             .filter(id -> slot != last || id.equals(entry.predecessor()))
                             .isEmpty()

@@ -50,6 +50,22 @@ class ChainTest {
     }
 
     @Test
+    void aStaleWriterOverwritesNothingThoughTheStoreIgnoresTheCondition() {
+        ChainWriter old = takeOver(troubled, 1);
+        Entry fence = takeOver(healthy, 2).last();
+        faulty.follow((verb, key) -> {
+            if (verb == FaultyStore.Verb.CREATE) {
+                store.delete(key);
+            }
+            return FaultyStore.Fault.NONE;
+        });
+
+        assertThatThrownBy(() -> old.append(PAYLOAD)).isInstanceOf(FencedException.class);
+
+        assertThat(healthy.head().orElseThrow().id()).isEqualTo(fence.id());
+    }
+
+    @Test
     void keysOfOtherProgramsArePassedOver() {
         for (String folder : List.of("log/", "floors/log/", "pins/log/", "pins/log/reader/")) {
             List.of("", ".keep", "x_$folder$").forEach(name -> store.create(folder + name, new byte[0]));
