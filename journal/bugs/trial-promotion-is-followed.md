@@ -17,3 +17,6 @@ The note outlasts restarts of capture, and goes when the server is rebuilt as a 
 **What no rule can tell.** If capture never reaches both at once, it sees a primary that is gone and a successor, as in any failover or restore. That includes one address that is moved to the trial.
 
 **Tried to break it.** A trial was not followed while the primary restarted, and a real failover after it was. One with 3 s of overlap waited for `postgres install`. No copy of a disk was tried.
+
+**A later step.** A server whose promotion lies over 5 s before the last published commit took writes beside its primary, whether or not capture reached it (`Promotion`; `HistoryTest.norIsATrialThatCaptureNeverReachedBesideThePrimary`). A successor whose clock is that far behind also waits for `postgres install` while a host is silent.
+If capture read nothing after the promotion, the trial still looks like a failover.

@@ -177,7 +177,7 @@ final class PostgresSource implements ChangeSource, AutoCloseable {
 
     private Server choosePrimary(Optional<SourceCursor> published) {
         try {
-            Server server = Primaries.choose(database, Timelines.of(published.map(Bookmark::of)), hints.doubtsPrimary);
+            Server server = Primaries.chooseAfter(database, published.map(Bookmark::of), hints.doubtsPrimary);
             hints.doubtsPrimary = false;
             return server;
         } catch (RuntimeException e) {

@@ -630,6 +630,31 @@ class HistoryTest {
     }
 
     @Test
+    void norIsATrialThatCaptureNeverReachedBesideThePrimary() throws Exception {
+        TestPostgres trial = standby(false);
+        long history = rig.history();
+        rig.stopCapture();
+        trial.promote();
+        trial.stop();
+        rig.startCapture();
+        rig.sql("SELECT pg_sleep(6)", "DELETE FROM t WHERE id > 500");
+        rig.settled();
+        rig.stopCapture();
+        primary.stop();
+        trial.start();
+
+        rig.startCapture();
+
+        Eventually.until(
+                "capture has judged it",
+                () -> rig.history() != history || rig.problems().toString().contains("took writes beside the primary"));
+        assertThat(rig.history()).as("the primary's history").isEqualTo(history);
+        rig.moveTo(trial);
+        overrule();
+        Eventually.until("the operator's choice is copied", () -> rig.history() != history);
+    }
+
+    @Test
     void captureMovesWithTheAddressThoughTheFormerPrimaryRuns() throws Exception {
         TestPostgres successor = standby(false);
         try (var address = new Relay(primary.port())) {

@@ -123,6 +123,22 @@ public final class Primaries {
         return chosen;
     }
 
+    /** As {@link #choose}. A server that was promoted before the last published commit took writes beside its primary too. */
+    public static Server chooseAfter(SourceDatabase database, Optional<Bookmark> published, boolean hearAll) {
+        Timelines lineage = Timelines.of(published);
+        Server chosen = choose(database, lineage, hearAll);
+        if (published.isEmpty() || !lineage.precedes(chosen)) {
+            return chosen;
+        }
+        try (SourceConnection link = database.on(chosen).connect(PATIENCE)) {
+            if (!Promotion.wasWellBefore(link, chosen.run(), published.get().commitTime())) {
+                return chosen;
+            }
+            Trace.noteEarlyPromotion(link, lineage.stage());
+        }
+        return choose(database, lineage, hearAll);
+    }
+
     private static void tell(SourceDatabase database, List<Server> servers, Consumer<SourceConnection> note) {
         for (Server server : servers) {
             try (SourceConnection link = database.on(server).connect(PATIENCE)) {

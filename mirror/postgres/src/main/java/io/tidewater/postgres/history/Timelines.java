@@ -79,6 +79,11 @@ public record Timelines(
         return primaries.stream().filter(it -> !followed.contains(it)).toList();
     }
 
+    boolean precedes(Server server) {
+        return !timeline.isEmpty()
+                && new Server.Run(timeline, "").precedes(server.run().timeline());
+    }
+
     /** Whether the server has been among {@link #rivalsAmong} since the last departure. */
     boolean isRival(Server server) {
         return server.trace().rivals().equals(stage());

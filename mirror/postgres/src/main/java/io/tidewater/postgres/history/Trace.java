@@ -53,6 +53,15 @@ public record Trace(long history, long position, boolean isOfThisRun, String suc
         add(link, "rivals", stage);
     }
 
+    /** Notes a rivalry only once for each stage, so that it can be {@linkplain #overrule overruled}. */
+    static void noteEarlyPromotion(SourceConnection link, String stage) {
+        if (Installation.has(link, "history")) {
+            link.update("""
+                    SELECT @mirror@.keep('history', h || jsonb_build_object('rivals', stage, 'promoted_early', stage))
+                    FROM @mirror@.history() h, CAST(? AS text) stage WHERE h ->> 'promoted_early' IS DISTINCT FROM stage""", stage);
+        }
+    }
+
     /** Writes a word that no copy of this server has so far, and which only its standbys get. */
     public static String leaveProbe(SourceConnection link) {
         String probe = link.environment().newId().toString();
