@@ -12,6 +12,7 @@ import io.tidewater.table.schema.ClockFall;
 import io.tidewater.table.schema.TableSchema;
 import io.tidewater.table.schema.Value;
 import io.tidewater.testkit.Eventually;
+import io.tidewater.testkit.KnownBug;
 import io.tidewater.testkit.Slow;
 import java.io.IOException;
 import java.util.Collections;
@@ -105,6 +106,31 @@ class FeedTest extends OnEachVersion {
                 .isSorted();
         assertThat(ClockFall.all(mirror.database()))
                 .noneMatch(fall -> fall.untilMicros() - fall.fromMicros() > 1_800_000_000L);
+    }
+
+    @Test
+    @KnownBug(value = "A replicated commit is dated before the source made it", failsWith = "the commit's time")
+    void aReplicatedCommitIsNotDatedBeforeTheSourceMadeIt() throws IOException {
+        rig.sql("CREATE TABLE t (made timestamptz PRIMARY KEY)");
+        rig.start();
+        rig.settled();
+        rig.stopCapture();
+        rig.sql("SELECT pg_replication_origin_create(current_database())", """
+                BEGIN;
+                SELECT pg_replication_origin_session_setup(current_database());
+                SELECT pg_replication_origin_xact_setup('0/1', now() - interval '1 hour');
+                INSERT INTO t VALUES (clock_timestamp());
+                COMMIT;
+                SELECT pg_replication_origin_session_reset();
+                SELECT pg_replication_origin_drop(current_database())""");
+        rig.startCapture();
+
+        Snapshot mirror = rig.assertMirrored();
+        TableSchema table = MirrorRig.table(mirror, "t");
+        assertThat(FeedReplay.times(mirror, table).getLast())
+                .as("the commit's time")
+                .isGreaterThanOrEqualTo(
+                        ((Value.OfLong) FeedReplay.values(mirror, table).getFirst()).number());
     }
 
     @Test
