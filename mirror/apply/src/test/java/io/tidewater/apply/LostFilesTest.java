@@ -5,9 +5,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidewater.apply.work.Limits;
 import io.tidewater.base.Position;
+import io.tidewater.table.codec.CorruptDataException;
 import io.tidewater.table.metalog.SchemaChange;
+import io.tidewater.table.parquet.DataFile;
 import io.tidewater.table.parquet.MissingFileException;
 import io.tidewater.table.state.LostTables;
+import io.tidewater.table.state.SuspectObjects;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -52,6 +55,46 @@ class LostFilesTest {
         mirror.objects.create(object, bytes);
         assertThat(check()).isEmpty();
         assertThat(lostTables.ids()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aFileThatAReaderSuspectsIsReportedWhileItIsDamaged(boolean inItsIndex) {
+        DataFile file = mirror.state().table(1).files().firstEntry().getValue().file();
+        int place = inItsIndex ? file.indexOffset() : 10;
+        var suspects = new SuspectObjects(mirror.clock, mirror.objects);
+        suspects.add(file.object());
+        assertThat(check()).isEmpty();
+        assertThat(suspects.all()).isEmpty();
+
+        flip(file, place);
+        suspects.add(file.object());
+        mirror.worker.step(Duty.CHECK_FILES);
+        mirror.restart();
+
+        assertThat(check()).singleElement().asString().contains("damaged " + file.object(), orders.table.name());
+        assertThat(lostTables.stillLost()).containsExactly(1);
+        flip(file, place);
+        assertThat(lostTables.stillLost()).isEmpty();
+        assertThat(check()).isEmpty();
+    }
+
+    @Test
+    void changesThatAreDamagedBeforeTheirMergeCountAsLost() {
+        trade();
+        flip(mirror.batches.last().tables().getFirst().segments().getFirst().file(), 10);
+        trade();
+
+        assertThatThrownBy(mirror::round).isInstanceOf(CorruptDataException.class);
+
+        assertThat(lostTables.stillLost()).containsExactly(1);
+    }
+
+    private void flip(DataFile file, int place) {
+        byte[] bytes = mirror.objects.get(file.object()).orElseThrow().clone();
+        bytes[(int) file.offset() + place] ^= 1;
+        mirror.objects.delete(file.object());
+        mirror.objects.create(file.object(), bytes);
     }
 
     @Test

@@ -31,6 +31,7 @@ import io.tidewater.table.schema.ColumnType.Kind;
 import io.tidewater.table.schema.TableSchema;
 import io.tidewater.table.schema.Value;
 import io.tidewater.table.state.Change;
+import io.tidewater.table.state.SuspectObjects;
 import io.tidewater.testkit.FaultyStore;
 import io.tidewater.testkit.FaultyStore.Fault;
 import io.tidewater.testkit.FaultyStore.Verb;
@@ -412,6 +413,7 @@ class MirrorFollowerTest {
     void aDamagedObjectFailsTheReadUntilItIsRepaired() {
         written.store.damage("files/1", 10);
         assertFails(Reason.DAMAGED, () -> Scans.rows(Scans.read(node, Database.LIVE), ALL));
+        assertThat(new SuspectObjects(environment, written.store).all()).containsExactly("files/1");
 
         written.store.damage("files/1", 10);
         assertThat(Scans.rows(Scans.read(node, Database.LIVE), ALL)).hasSize(1);

@@ -8,6 +8,7 @@ import io.tidewater.table.access.Grants;
 import io.tidewater.table.state.LostTables;
 import io.tidewater.testkit.Eventually;
 import io.tidewater.testkit.Slow;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 
 @Slow
@@ -21,9 +22,9 @@ class LostRowsTest extends OnEachVersion {
 
         var lostTables = new LostTables(Environment.SYSTEM, rig.store);
         rig.store.create("tables/back", new byte[8]);
-        lostTables.add(MirrorRig.table(before, "sound").id(), new LostTables.Loss("tables/back", 8));
+        lostTables.add(MirrorRig.table(before, "sound").id(), new LostTables.Loss("tables/back", 8, Optional.empty()));
         rig.store.create("tables/cut", new byte[7]);
-        lostTables.add(id, new LostTables.Loss("tables/cut", 8));
+        lostTables.add(id, new LostTables.Loss("tables/cut", 8, Optional.empty()));
 
         Eventually.until(
                 "the table is copied again",

@@ -11,6 +11,7 @@ import io.tidewater.table.metalog.MetalogEntry;
 import io.tidewater.table.metalog.SchemaChange;
 import io.tidewater.table.metalog.Segment;
 import io.tidewater.table.state.Change;
+import io.tidewater.table.state.Damage;
 import io.tidewater.table.state.Extent;
 import io.tidewater.table.state.LostTables;
 import io.tidewater.table.state.LostTables.Loss;
@@ -63,7 +64,8 @@ final class LostChanges {
         if (!pace.tick()) {
             return Optional.empty();
         }
-        Map<Integer, Loss> lost = lostObjects(round);
+        Map<Integer, Loss> missing = lostObjects(round);
+        Map<Integer, Loss> lost = missing.isEmpty() ? damagedObjects(round) : missing;
         unmarkAllBut(lost);
         if (lost.isEmpty()) {
             return Optional.empty();
@@ -120,9 +122,23 @@ final class LostChanges {
                         Use::tableId,
                         use -> new Loss(
                                 use.extent().object(),
-                                use.extent().offset() + use.extent().length()),
+                                use.extent().offset() + use.extent().length(),
+                                Optional.empty()),
                         (one, _) -> one,
                         TreeMap::new));
+    }
+
+    private Map<Integer, Loss> damagedObjects(List<SegmentMerger.Stretch> round) {
+        Map<Integer, Loss> damaged = new TreeMap<>();
+        for (SegmentMerger.Stretch stretch : round) {
+            stretch.steps().stream()
+                    .filter(Segment.class::isInstance)
+                    .flatMap(step -> Damage.find(bench.environment(), bench.store(), ((Segment) step).file()).stream())
+                    .findFirst()
+                    .ifPresent(damage -> damaged.put(
+                            stretch.table().id(), new Loss(damage.extent().object(), 0, Optional.of(damage))));
+        }
+        return damaged;
     }
 
     private void searchDrops() {

@@ -2,11 +2,17 @@ package io.tidewater.apply.cleanup;
 
 import com.google.common.collect.Streams;
 import io.tidewater.apply.work.Inputs;
+import io.tidewater.apply.work.Workbench;
 import io.tidewater.table.metalog.Segment;
+import io.tidewater.table.parquet.DataFile;
+import io.tidewater.table.state.Damage;
 import io.tidewater.table.state.Extent;
 import io.tidewater.table.state.MirrorState;
 import io.tidewater.table.state.TableState;
+import io.tidewater.table.state.TargetFile;
+import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Stream;
 
 /**
@@ -15,7 +21,43 @@ import java.util.stream.Stream;
  * @param leastSize zero where the state does not say
  * @param feedOnly whether the table's rows can be read all the same
  */
-record FileUse(int tableId, String object, long leastSize, boolean feedOnly) {
+record FileUse(int tableId, String object, long leastSize, boolean feedOnly, Optional<Damage> damage) {
+    private FileUse(int tableId, String object, long leastSize, boolean feedOnly) {
+        this(tableId, object, leastSize, feedOnly, Optional.empty());
+    }
+
+    /** Reads the data files that lie in the object. */
+    static List<FileUse> damagedIn(String object, MirrorState state, Workbench bench) {
+        return all(state)
+                .filter(use -> use.object.equals(object))
+                .map(use -> new FileUse(use.tableId, object, 0, use.feedOnly))
+                .distinct()
+                .flatMap(use -> use.files(state, bench)
+                        .filter(file -> file.object().equals(object))
+                        .flatMap(file -> Damage.find(bench.environment(), bench.store(), file).stream())
+                        .limit(1)
+                        .map(damage -> new FileUse(use.tableId, object, 0, use.feedOnly, Optional.of(damage))))
+                .toList();
+    }
+
+    private Stream<DataFile> files(MirrorState state, Workbench bench) {
+        if (feedOnly) {
+            return state.table(tableId)
+                    .feed()
+                    .steps(page -> page.read(bench.environment(), bench.store()))
+                    .flatMap(step -> step instanceof Segment segment ? Stream.of(segment.file()) : Stream.empty());
+        }
+        return Stream.concat(
+                Stream.ofNullable(state.tables().get(tableId))
+                        .flatMap(table -> table.files().values().stream())
+                        .map(TargetFile::file),
+                state.pending().values().stream()
+                        .flatMap(span -> span.tables().stream())
+                        .filter(table -> table.tableId() == tableId)
+                        .flatMap(table -> table.segments().stream())
+                        .map(Segment::file));
+    }
+
     static Stream<FileUse> all(MirrorState state) {
         return Stream.concat(
                 state.tables().values().stream().flatMap(FileUse::of),

@@ -13,6 +13,7 @@ import io.tidewater.table.state.Feed;
 import io.tidewater.table.state.FeedPage;
 import io.tidewater.table.state.LostTables;
 import io.tidewater.table.state.MirrorState;
+import io.tidewater.table.state.SuspectObjects;
 import io.tidewater.table.state.TableState;
 import java.util.HashMap;
 import java.util.List;
@@ -26,8 +27,9 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
- * Walks the store a page at a time, and finds the files that the state names and that are missing or cut short. It reports
- * them until they are back or no longer needed. Lost runs of indexes and of keys it only removes, since nothing depends on them.
+ * Walks the store a page at a time, and finds the files that the state names and that are missing or cut short, and looks
+ * for damage in those that readers suspect. It reports them until they are back or no longer needed.
+ * Lost runs of indexes and of keys it only removes, since nothing depends on them.
  */
 public final class Inventory {
     private static final int PAGE = 1000;
@@ -36,6 +38,7 @@ public final class Inventory {
     private final Workbench bench;
     private final Committer committer;
     private final LostTables lostTables;
+    private final SuspectObjects suspectObjects;
     private final Map<String, String> walkedThrough = new HashMap<>();
     /** By table, one file that it has lost. */
     private final Map<Integer, FileUse> losses = new ConcurrentSkipListMap<>();
@@ -46,6 +49,7 @@ public final class Inventory {
         this.bench = bench;
         this.committer = committer;
         lostTables = new LostTables(bench.environment(), bench.store());
+        suspectObjects = new SuspectObjects(bench.environment(), bench.store());
     }
 
     public void step() {
@@ -54,18 +58,20 @@ public final class Inventory {
                     .ids()
                     .forEach(id -> lostTables
                             .lossOf(id)
-                            .ifPresent(
-                                    loss -> losses.put(id, new FileUse(id, loss.object(), loss.leastSize(), false))));
+                            .ifPresent(loss -> losses.put(
+                                    id, new FileUse(id, loss.object(), loss.leastSize(), false, loss.damage()))));
             resumed = true;
         }
         List.copyOf(losses.values()).forEach(this::lookAgain);
         PREFIXES.forEach(this::lookAtPage);
+        suspectObjects.all().forEach(this::examine);
         losses.values().stream()
                 .filter(FileUse::feedOnly)
                 .forEach(loss -> committer.commit(now -> expiringInherited(now, loss)));
         losses.values().stream()
                 .filter(loss -> !loss.feedOnly())
-                .forEach(loss -> lostTables.add(loss.tableId(), new LostTables.Loss(loss.object(), loss.leastSize())));
+                .forEach(loss -> lostTables.add(
+                        loss.tableId(), new LostTables.Loss(loss.object(), loss.leastSize(), loss.damage())));
     }
 
     /** Any thread may ask. */
@@ -78,20 +84,31 @@ public final class Inventory {
                                     it.schema().namespace() + "." + it.schema().name())
                             .orElse("a new table");
                     return (loss.feedOnly()
-                                    ? "The store has lost %s, so part of the feed of %s cannot be read until it expires. Put the object back from a backup."
-                                    : "The store has lost %s, so %s cannot be read. A table of PostgreSQL is copied again. Otherwise put the object back from a backup.")
-                            .formatted(loss.object(), table);
+                                    ? "The store has %s %s, so part of the feed of %s cannot be read until it expires. Put the object back from a backup."
+                                    : "The store has %s %s, so %s cannot be read. A table of PostgreSQL is copied again. Otherwise put the object back from a backup.")
+                            .formatted(loss.damage().isPresent() ? "damaged" : "lost", loss.object(), table);
                 })
                 .toList();
     }
 
+    private void examine(String object) {
+        suspectObjects.remove(object);
+        if (losses.values().stream().noneMatch(loss -> loss.object().equals(object))) {
+            FileUse.damagedIn(object, committer.state(), bench)
+                    .forEach(use -> losses.merge(use.tableId(), use, FileUse::worse));
+        }
+    }
+
     private void lookAgain(FileUse loss) {
+        boolean damaged = loss.damage()
+                .filter(it -> it.persists(bench.environment(), bench.store()))
+                .isPresent();
         Map<String, Long> sizes = sizes(list(loss.object(), "", 1));
         if (FileUse.all(committer.state())
                 .noneMatch(use -> use.tableId() == loss.tableId()
                         && use.object().equals(loss.object())
                         && use.feedOnly() == loss.feedOnly()
-                        && !use.isMetBy(sizes))) {
+                        && (damaged || !use.isMetBy(sizes)))) {
             lostTables.remove(loss.tableId());
             losses.remove(loss.tableId());
         }

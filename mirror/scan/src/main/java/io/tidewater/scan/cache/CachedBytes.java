@@ -190,6 +190,11 @@ public final class CachedBytes implements FileBytes {
     }
 
     @Override
+    public void suspect() {
+        storage.suspect(file.object());
+    }
+
+    @Override
     public void release() {
         List<Piece> all;
         synchronized (this) {

@@ -30,4 +30,7 @@ public interface FileBytes extends ByteSource {
 
     /** Drops what is cached. The file can still be read. */
     default void release() {}
+
+    /** Some of them have failed their checksum. */
+    default void suspect() {}
 }

@@ -150,6 +150,7 @@ public final class CachedFile {
             return decoder.apply(bytes);
         } catch (CorruptDataException e) {
             bytes.release();
+            bytes.suspect();
             throw e;
         }
     }

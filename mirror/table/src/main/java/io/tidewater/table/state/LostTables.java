@@ -14,8 +14,27 @@ import java.util.Optional;
 public final class LostTables {
     private static final String PREFIX = "lost/";
 
-    /** One of the objects that a table has lost, which is back once it has this size. */
-    public record Loss(String object, long leastSize) {}
+    /** One of the objects that a table has lost, which is back once it has this size and not that damage. */
+    public record Loss(String object, long leastSize, Optional<Damage> damage) {
+        private String lines() {
+            return object + "\n" + leastSize
+                    + damage.map(it -> "\n" + it.extent().offset() + "\n"
+                                    + it.extent().length() + "\n" + it.checksum())
+                            .orElse("");
+        }
+
+        private static Loss of(List<String> lines) {
+            String object = lines.getFirst();
+            return new Loss(
+                    object,
+                    lines.size() > 1 ? Long.parseLong(lines.get(1)) : 0,
+                    lines.size() > 4
+                            ? Optional.of(new Damage(
+                                    new Extent(object, Long.parseLong(lines.get(2)), Integer.parseInt(lines.get(3))),
+                                    Integer.parseInt(lines.get(4))))
+                            : Optional.empty());
+        }
+    }
 
     private final Environment environment;
     private final ObjectStore store;
@@ -36,7 +55,10 @@ public final class LostTables {
     public List<Integer> stillLost() {
         return ids().stream()
                 .filter(id -> lossOf(id)
-                        .filter(loss -> !Extent.isStored(environment, store, loss.object(), loss.leastSize()))
+                        .filter(loss -> !Extent.isStored(environment, store, loss.object(), loss.leastSize())
+                                || loss.damage()
+                                        .filter(it -> it.persists(environment, store))
+                                        .isPresent())
                         .isPresent())
                 .toList();
     }
@@ -44,12 +66,11 @@ public final class LostTables {
     public Optional<Loss> lossOf(int tableId) {
         return Retries.call(environment, () -> store.get(PREFIX + tableId))
                 .map(bytes -> Splitter.on('\n').splitToList(new String(bytes, UTF_8)))
-                .map(lines -> new Loss(lines.getFirst(), lines.size() > 1 ? Long.parseLong(lines.get(1)) : 0));
+                .map(Loss::of);
     }
 
     public void add(int tableId, Loss loss) {
-        Retries.createUnique(
-                environment, store, PREFIX + tableId, (loss.object() + "\n" + loss.leastSize()).getBytes(UTF_8));
+        Retries.createUnique(environment, store, PREFIX + tableId, loss.lines().getBytes(UTF_8));
     }
 
     public void remove(int tableId) {
