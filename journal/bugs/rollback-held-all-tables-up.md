@@ -18,6 +18,8 @@ A block that may have missed DDL now counts only if another follows it. After a 
 
 **Tests.** The cases of `StreamedRollbacksTest` and `OpenTransactionsTest` that need no second reading fail without the fix. `SavepointsTest` and `SeededTransactionsTest` draw histories, and `CaptureTest` checks that no object is left over.
 
+Beside 5M rows with one rollback, other tables were then at most 9.8 s stale, and 8.6 s with 45 of 500 batches rolled back. Those are single runs on three cores of a busy machine.
+
 **Cost.** For a large transaction with savepoints: two queries for each block, and up to 1 GB of capture's disk.
 
 **What remains.** Undone DDL, and a table that changes under the open transaction, still have it read again while all tables wait.

@@ -391,6 +391,25 @@ class OverlappingDdlTest extends OnEachVersion {
         }
     }
 
+    @Test
+    @KnownBug(value = "Nothing tells which DDL ran meanwhile", failsWith = "the history")
+    void anEventTriggerThatWasDisabledForAMomentCopiesNothing() {
+        rig.start();
+        long history = rig.history();
+
+        rig.query("SELECT min(evtname) FROM pg_event_trigger")
+                .forEach(trigger -> rig.sql(
+                        "ALTER EVENT TRIGGER %s DISABLE; ALTER EVENT TRIGGER %1$s ENABLE ALWAYS".formatted(trigger)));
+        Eventually.until(
+                "capture has dealt with it",
+                () -> !rig.query("SELECT 1 WHERE %s.is_intact()"
+                                .formatted(SourceDatabase.of(rig.config()).name()))
+                        .isEmpty());
+        rig.settled();
+
+        assertThat(rig.history()).as("the history").isEqualTo(history);
+    }
+
     /** Without a snapshot, for which the application's concurrent builds of indexes would wait. */
     private boolean isWaitingFor(String table, int seconds) {
         return !rig.query("""

@@ -3,6 +3,7 @@ package io.tidewater.postgres;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.postgres.connection.SourceDatabase;
+import io.tidewater.testkit.KnownBug;
 import io.tidewater.testkit.Slow;
 import java.sql.SQLException;
 import java.util.List;
@@ -102,6 +103,20 @@ class StreamedRollbacksTest extends OnEachVersion {
 
         assertThat(rig.contents().get("plain")).hasSize(3000);
         assertThat(rig.report().gauge("transactions_read_again_total")).hasValue(0);
+    }
+
+    @Test
+    @KnownBug(value = "All tables wait while it is read again", failsWith = "second readings")
+    void undoneDdlNeedsNoSecondReading() throws SQLException {
+        try (var session = new OpenSession(rig)) {
+            session.stream("SAVEPOINT batch; DROP TABLE split; INSERT INTO plain SELECT generate_series(1, 3000)");
+            session.run("ROLLBACK TO batch; INSERT INTO plain VALUES (1); COMMIT");
+        }
+
+        assertThat(rig.contents().get("plain")).containsExactly("1");
+        assertThat(rig.report().gauge("transactions_read_again_total"))
+                .as("second readings")
+                .hasValue(0);
     }
 
     @Test
