@@ -169,12 +169,15 @@ class CopyTest extends OnEachVersion {
             rig.sql(
                     "SET lock_timeout = '5s'; CREATE TABLE quick (id int PRIMARY KEY); INSERT INTO quick VALUES (1)",
                     "INSERT INTO quick VALUES (2)");
-            Eventually.until("the table has been tried twice", () -> {
+            Eventually.until("its copy has been tried, and waits for the publication", () -> {
                 Snapshot mirror = rig.published();
                 assertThat(mirror.tables()).noneMatch(table -> MirrorRig.isReadable(mirror, table));
-                return mirror.tables().stream().anyMatch(table -> table.id() > 2);
+                return String.join(" ", rig.problems()).contains("a lock on the publication");
             });
             rig.sql("DELETE FROM quick WHERE id = 1");
+            rig.caughtUp();
+            Snapshot waiting = rig.published();
+            assertThat(waiting.tables()).isNotEmpty().noneMatch(table -> MirrorRig.isReadable(waiting, table));
             slow.createStatement().execute("COMMIT");
         }
         rig.sql("INSERT INTO quick VALUES (3)");
