@@ -229,6 +229,12 @@ class CompanionIT {
     }
 
     @Test
+    @KnownBug(value = "The grants of one membership are merged", failsWith = "twice_granted")
+    void aPolicyCountsEachGrantOfAMembership() throws SQLException {
+        aTenantGetsWhatItsRoleGetsAtTheSource("TABLE twice_granted");
+    }
+
+    @Test
     void bytesOfAnotherEncodingAreNotCheckedAsUtf8() throws SQLException {
         try (Connection tenant = DriverManager.getConnection(tenantUrl)) {
             assertThat(rows(tenant, "SELECT convert_from(decode('fc', 'hex'), 'LATIN1')"))
