@@ -10,4 +10,4 @@
 
 **Test.** `StoreRepairTest.aLostCatalogCostsACopyAndNeitherGrantsNorExclusions`, and `SharedIdsTest` for the parting.
 
-**Cost.** Such grants must be given again. If the table was dropped before the upgrade, nothing tells that its grant was not for the view, and `user list` shows it as that.
+**Cost.** Such grants must be given again. [Tables that had left](grant-of-a-departed-table.md) needed a wider rule.

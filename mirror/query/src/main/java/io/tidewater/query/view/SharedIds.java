@@ -5,15 +5,17 @@ import io.tidewater.table.access.AccessList;
 import io.tidewater.table.access.AccessStore;
 import io.tidewater.table.access.Grants;
 import io.tidewater.table.access.Selection;
+import io.tidewater.table.access.User;
 import io.tidewater.table.schema.SourceView;
 import io.tidewater.table.schema.TableSchema;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
+import java.util.function.IntPredicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -27,84 +29,103 @@ public final class SharedIds {
     /** Takes an own id out of the reach of those that capture has given. */
     private static final int SHIFT = 50_000_000;
 
-    private static final int FIRST_SHIFTED = Grants.OWN_IDS.lowerEndpoint() + SHIFT;
+    private static final int FIRST = Grants.OWN_IDS.lowerEndpoint();
 
-    /** The names of the source's tables and views that grants know by an own id. */
-    private final Map<Integer, String> granted = new HashMap<>();
+    /** What grants know the source's tables and views by. */
+    private final Set<Integer> granted = new HashSet<>();
 
-    /** Those ids, and the ones that only the catalog shows. */
-    private final Set<Integer> taken = new HashSet<>();
+    /** The ids of new copies, which no grant names. */
+    private final Set<Integer> ofCopies = new HashSet<>();
+
+    private final long olderTables;
 
     public SharedIds(List<TableSchema> tables, List<SourceView> views) {
-        tables.forEach(table -> granted.put(Grants.firstId(table), table.namespace() + "." + table.name()));
-        views.forEach(view -> granted.put(
-                view.id(), view.heading().namespace() + "." + view.heading().name()));
-        granted.keySet().removeIf(id -> !Grants.OWN_IDS.contains(id));
-        taken.addAll(granted.keySet());
-        tables.stream().map(TableSchema::id).filter(Grants.OWN_IDS).forEach(taken::add);
+        tables.forEach(table -> granted.add(Grants.firstId(table)));
+        olderTables = granted.stream().filter(id -> id < FIRST).count();
+        views.forEach(view -> granted.add(view.id()));
+        tables.stream().map(TableSchema::id).filter(id -> !granted.contains(id)).forEach(ofCopies::add);
     }
 
     /** The users come first, since only the views tell that there is something to do. */
     public void part(AccessStore users, OwnObjectLog views) {
-        if (taken.isEmpty() || parted(views.current()).equals(views.current())) {
+        if (isParted(views.current()) || Sets.union(granted, ofCopies).stream().allMatch(id -> id < FIRST)) {
             return;
         }
         views.refresh();
         OwnObjects own = views.current();
-        if (!parted(users.refresh(), own).equals(users.current())) {
-            users.current()
-                    .users()
-                    .forEach(user -> Sets.intersection(user.grants().tables().tableIds(), ambiguous(own))
-                            .forEach(id -> LOG.warn(
-                                    "A grant to the user {} opened both {} and a view of the mirror's own, so it ends. Grant the one that was meant again.",
-                                    user.name(),
-                                    granted.get(id))));
+        if (!isParted(own) && !parted(users.refresh(), own).equals(users.current())) {
+            users.current().users().forEach(user -> warnOfEnded(user, own));
             users.update(list -> parted(list, own));
         }
-        views.update(this::parted);
+        views.update(SharedIds::parted);
     }
 
-    /** Until the first parting, any id that has been given may have been that of a view which is now dropped. */
-    private Set<Integer> ambiguous(OwnObjects own) {
-        return Sets.filter(
-                granted.keySet(),
-                id -> own.views().stream().anyMatch(view -> view.id() == id)
-                        || (id < own.nextId()
-                                && own.nextId() < FIRST_SHIFTED
-                                && own.schemas().stream().noneMatch(schema -> schema.id() == id)));
+    private void warnOfEnded(User user, OwnObjects own) {
+        for (int id : Sets.filter(user.grants().tables().tableIds(), isAmbiguous(own)::test)) {
+            LOG.warn(
+                    "A grant to the user {} may have been for {} or for a table or view of the source, so it ends. Grant the one that was meant again.",
+                    user.name(),
+                    own.views().stream()
+                            .filter(view -> view.id() == id)
+                            .map(view ->
+                                    view.name().schema() + "." + view.name().name())
+                            .findAny()
+                            .orElse("a dropped view of the mirror's own"));
+        }
+    }
+
+    private static boolean isParted(OwnObjects own) {
+        return own.nextId() >= FIRST + SHIFT;
+    }
+
+    /**
+     * What has been dropped or unlogged leaves no trace, on either side. But capture came to these ids from that of a granted view,
+     * and gave the next ones to new copies of its tables.
+     */
+    private IntPredicate isAmbiguous(OwnObjects own) {
+        Set<Integer> schemas = own.schemas().stream().map(OwnSchema::id).collect(Collectors.toSet());
+        long lastSafe = olderTables
+                + IntStream.iterate(FIRST, id -> id + 1)
+                        .filter(id -> !schemas.contains(id))
+                        .findFirst()
+                        .orElseThrow();
+        return id -> id >= FIRST
+                && id < own.nextId()
+                && !schemas.contains(id)
+                && (granted.contains(id) || (id > lastSafe && !ofCopies.contains(id)));
     }
 
     private AccessList parted(AccessList list, OwnObjects own) {
-        var ended = new Grants(Selection.ofTables(ambiguous(own)), Selection.NONE);
-        Set<Integer> moved =
-                own.views().stream().map(StoredView::id).filter(taken::contains).collect(Collectors.toSet());
-        UnaryOperator<Set<Integer>> followed =
-                ids -> Sets.intersection(ids, moved).stream().map(this::parted).collect(Collectors.toSet());
+        IntPredicate isAmbiguous = isAmbiguous(own);
+        Set<Integer> views = own.views().stream().map(StoredView::id).collect(Collectors.toSet());
+        UnaryOperator<Set<Integer>> followed = ids -> ids.stream()
+                .filter(id -> !isAmbiguous.test(id))
+                .flatMap(id -> views.contains(id) ? Stream.of(id, id + SHIFT) : Stream.of(id))
+                .collect(Collectors.toSet());
         return new AccessList(list.users().stream()
                 .map(user -> {
-                    Grants left = user.grants()
-                            .withUnrestricted(Sets.difference(
-                                    user.grants().unrestricted(), ended.tables().tableIds()))
-                            .minus(ended);
-                    return user.withGrants(left.plus(new Grants(
-                                    Selection.ofTables(
-                                            followed.apply(left.tables().tableIds())),
-                                    Selection.NONE)
-                            .withUnrestricted(followed.apply(left.unrestricted()))));
+                    Grants held = user.grants();
+                    Selection tables = held.tables();
+                    return user.withGrants(new Grants(
+                            false,
+                            held.asSource(),
+                            new Selection(tables.all(), tables.schemas(), followed.apply(tables.tableIds())),
+                            held.feeds(),
+                            followed.apply(held.unrestricted())));
                 })
                 .toList());
     }
 
-    private OwnObjects parted(OwnObjects own) {
-        return new OwnObjects(
-                own.nextId() < FIRST_SHIFTED ? own.nextId() + SHIFT : own.nextId(),
-                own.schemas().stream()
-                        .map(it -> new OwnSchema(parted(it.id()), it.name(), it.user(), it.comment()))
-                        .toList(),
-                own.views().stream().map(view -> view.withId(parted(view.id()))).toList());
-    }
-
-    private int parted(int ownId) {
-        return taken.contains(ownId) ? ownId + SHIFT : ownId;
+    private static OwnObjects parted(OwnObjects own) {
+        return isParted(own)
+                ? own
+                : new OwnObjects(
+                        own.nextId() + SHIFT,
+                        own.schemas().stream()
+                                .map(it -> new OwnSchema(it.id() + SHIFT, it.name(), it.user(), it.comment()))
+                                .toList(),
+                        own.views().stream()
+                                .map(view -> view.withId(view.id() + SHIFT))
+                                .toList());
     }
 }

@@ -64,6 +64,19 @@ class SharedIdsTest {
         assertThat(granted()).containsExactly(SHARED);
     }
 
+    @Test
+    void theGrantOfATableThatHasLeftOpensNoViewAndTheReverse() {
+        views.update(_ -> new OwnObjects(NEXT, List.of(), List.of(view(ALONE), view(SHARED))));
+        grant(Set.of(ALONE, SHARED, NEXT));
+
+        new SharedIds(List.of(table(Grants.OWN_IDS.upperEndpoint() + 1, 1)), List.of()).part(users, views);
+
+        OwnObjects own = views.current();
+        assertThat(own.views()).map(view -> granted().contains(view.id())).containsExactly(true, false);
+        assertThat(granted()).doesNotContain(own.nextId());
+        assertThat(own.views()).map(StoredView::id).doesNotContain(SHARED);
+    }
+
     private void grant(Set<Integer> ids) {
         users.update(list -> list.with(
                 new User(new UUID(0, 1), "ana", "", "", new Grants(Selection.ofTables(ids), Selection.NONE))));
