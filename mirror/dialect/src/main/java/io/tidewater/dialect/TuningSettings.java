@@ -1,5 +1,8 @@
 package io.tidewater.dialect;
 
+import io.tidewater.pgsql.PgException;
+import io.tidewater.pgsql.SqlState;
+import java.util.List;
 import java.util.regex.Pattern;
 
 /** PostgreSQL's settings that change no answer, unless {@code current_setting} asks for them. A function's own may be left out. */
@@ -13,5 +16,12 @@ public final class TuningSettings {
 
     public static boolean include(String name) {
         return NAMES.matcher(name).matches();
+    }
+
+    /** @param set by the functions around a call of {@code current_setting}, which has only the session's values */
+    public static void requireNotAmong(String wanted, List<String> set) {
+        if (set.stream().anyMatch(wanted::equalsIgnoreCase)) {
+            throw new PgException(SqlState.FEATURE_NOT_SUPPORTED, "it may read " + wanted + ", which a function sets");
+        }
     }
 }

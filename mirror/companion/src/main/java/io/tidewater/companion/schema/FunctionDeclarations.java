@@ -72,11 +72,13 @@ final class FunctionDeclarations {
                 });
     }
 
-    /** The companion's {@code current_setting} has only the session's values. */
+    /** The companion's {@code current_setting} has only the session's values. It checks a computed name itself. */
     private static boolean mayRead(SqlText text, int index, String setting) {
         Token name = text.at(index + 2);
-        boolean isAnother = name.kind() == Token.Kind.STRING && !setting.startsWith(Ascii.toLowerCase(name.text()));
-        return text.at(index).text().equals("current_setting") && text.isCall(index) && !isAnother;
+        return text.at(index).text().equals("current_setting")
+                && text.isCall(index)
+                && name.kind() == Token.Kind.STRING
+                && Ascii.equalsIgnoreCase(setting, name.text());
     }
 
     Optional<Declaration> of(ObjectName name) {
@@ -217,7 +219,7 @@ final class FunctionDeclarations {
             default -> "VOLATILE";
         };
         String path = options.settings().containsKey("search_path")
-                ? "SET search_path = "
+                ? "SET mirror.own_path = on SET search_path = "
                         + Excerpt.searchPath(excerpt.source.functions().within(function, Actor.SESSION))
                 : "";
         return "CREATE FUNCTION %s LANGUAGE %s %s %s %s %s;"

@@ -63,13 +63,17 @@ RENAME TO pg_own_setting;
 ALTER FUNCTION pg_catalog.current_setting (text, boolean)
 RENAME TO pg_own_setting;
 
+-- On within a function that sets its own search path.
+GRANT SET ON PARAMETER mirror.own_path TO PUBLIC;
+
 CREATE FUNCTION pg_catalog.current_setting (name text, missing_ok boolean DEFAULT false) RETURNS text LANGUAGE plpgsql IMMUTABLE STRICT SECURITY DEFINER
 SET
   search_path = pg_catalog,
   pg_temp AS $$
 DECLARE value text := pg_own_setting('mirror.settings')::jsonb ->> lower(name COLLATE "C");
 BEGIN
-  IF value IS NULL AND (pg_own_setting('mirror.refused')::jsonb ? lower(name COLLATE "C") OR (strpos(name COLLATE "C", '.') = 0 AND pg_own_setting(name, true) IS NOT NULL)) THEN
+  IF lower(name COLLATE "C") = 'search_path' AND pg_own_setting('mirror.own_path', true) = 'on'
+    OR value IS NULL AND (pg_own_setting('mirror.refused')::jsonb ? lower(name COLLATE "C") OR (strpos(name COLLATE "C", '.') = 0 AND pg_own_setting(name, true) IS NOT NULL)) THEN
     RAISE feature_not_supported USING MESSAGE = format('the value that the setting %s has at the source is unknown here', name);
   END IF;
   IF value IS NULL AND NOT missing_ok THEN RAISE undefined_object USING MESSAGE = format('unrecognized configuration parameter "%s"', name); END IF;

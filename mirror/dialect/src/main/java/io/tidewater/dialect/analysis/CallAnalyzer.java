@@ -305,14 +305,20 @@ final class CallAnalyzer {
         return call;
     }
 
-    /** A view, a function or a policy means the source's value. Where the session's may be another, a third argument says so. */
+    /**
+     * A view, a function or a policy means the source's value. Where the session's may be another, there is a third argument, which
+     * lists the settings of the functions around the call.
+     */
     private List<Expr> withAsker(List<Expr> texts) {
         Analysis analysis = expressions.analysis;
         boolean isTheSame = texts.getFirst().constant() instanceof String name
                 && SessionSettings.isCustom(name)
                 && analysis.catalog.inheritsCustomSettings();
         return !isTheSame && (analysis.views.isInside() || analysis.bodies.isInside())
-                ? List.of(texts.getFirst(), texts.size() > 1 ? texts.get(1) : Expr.text("f"), Expr.text("t"))
+                ? List.of(
+                        texts.getFirst(),
+                        texts.size() > 1 ? texts.get(1) : Expr.text("f"),
+                        Expr.text(String.join(",", analysis.bodies.settings())))
                 : texts;
     }
 

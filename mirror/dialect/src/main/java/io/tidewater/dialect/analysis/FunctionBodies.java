@@ -11,7 +11,6 @@ import io.tidewater.dialect.plan.Expr;
 import io.tidewater.dialect.syntax.Parser;
 import io.tidewater.dialect.syntax.Query;
 import io.tidewater.pgsql.PgException;
-import io.tidewater.pgsql.SqlState;
 import io.tidewater.pgsql.codec.TimeZones;
 import io.tidewater.pgsql.codec.ZoneDatabase;
 import io.tidewater.table.schema.SourceFunction;
@@ -78,16 +77,20 @@ final class FunctionBodies {
         }
     }
 
-    /** {@code current_setting} has only the session's values, and not those that a function sets while it runs. */
-    void checkSettingRead(Expr name) {
-        open.stream()
+    /** Those that the open functions set while they run. {@code current_setting} has only the session's values. */
+    List<String> settings() {
+        return open.stream()
                 .flatMap(function -> function.settings().stream())
-                .filter(own -> !(name.constant() instanceof String wanted) || wanted.equalsIgnoreCase(own))
-                .findFirst()
-                .ifPresent(own -> {
-                    throw new PgException(
-                            SqlState.FEATURE_NOT_SUPPORTED, "it may read " + own + ", which a function sets");
-                });
+                .distinct()
+                .sorted()
+                .toList();
+    }
+
+    /** A name that is no constant is checked when the statement runs. */
+    void checkSettingRead(Expr name) {
+        if (name.constant() instanceof String wanted) {
+            TuningSettings.requireNotAmong(wanted, settings());
+        }
     }
 
     /** @throws PgException unless the caller may call it, and its declaration leaves hope of inlining it */

@@ -1,11 +1,13 @@
 package io.tidewater.query.server;
 
+import com.google.common.base.Splitter;
 import io.tidewater.base.Environment;
 import io.tidewater.companion.TemporaryRelation;
 import io.tidewater.dialect.CatalogFunction;
 import io.tidewater.dialect.Execution;
 import io.tidewater.dialect.Relation;
 import io.tidewater.dialect.RowSignal;
+import io.tidewater.dialect.TuningSettings;
 import io.tidewater.pgsql.settings.SessionSettings;
 import io.tidewater.pgwire.server.Client;
 import io.tidewater.query.system.CatalogRows;
@@ -214,8 +216,15 @@ final class StatementScope implements RunScope {
                                 ? allSearched()
                                 : existing(searchPath().schemas()));
             case "pg_my_temp_schema" -> temporaries.isEmpty() ? 0L : CatalogRows.schemaOid(TemporaryRelation.SCHEMA);
-            case "current_setting" ->
-                setting(arguments.getFirst(), arguments.size() > 1 && isTrue(arguments.get(1)), arguments.size() > 2);
+            case "current_setting" -> {
+                if (arguments.size() > 2) {
+                    TuningSettings.requireNotAmong(
+                            arguments.getFirst(),
+                            Splitter.on(',').omitEmptyStrings().splitToList(arguments.get(2)));
+                }
+                yield setting(
+                        arguments.getFirst(), arguments.size() > 1 && isTrue(arguments.get(1)), arguments.size() > 2);
+            }
             case "set_config" ->
                 changes.add(
                         arguments.getFirst(),

@@ -211,6 +211,22 @@ class PolicyHelpersIT {
     }
 
     @Test
+    void aHelperWithItsOwnPathReadsASettingByAComputedName() throws SQLException {
+        String head = "(name text) RETURNS text STABLE SET search_path = public ";
+        assertThat(readUnder(Stream.of("'app.who'", "'app.' || left(current_user, 0) || 'who'")
+                        .flatMap(name -> Stream.of(
+                                        "LANGUAGE sql AS 'SELECT current_setting(name)'",
+                                        "LANGUAGE sql SECURITY DEFINER AS 'SELECT current_setting(name, true)'",
+                                        "LANGUAGE plpgsql AS 'DECLARE n text := lower(name); BEGIN RETURN current_setting(n); END'")
+                                .map(body -> new Policy("org::text = @(%s)".formatted(name), head + body)))))
+                .allMatch(Reading::isExact);
+        assertThat(readUnder(Stream.of(new Policy(
+                        "@(left(current_user, 0) || 'search_path') <> 'public'",
+                        head + "LANGUAGE sql AS 'SELECT current_setting(name)'"))))
+                .allMatch(Reading::isRefused);
+    }
+
+    @Test
     void theQueriesOfASetKeepTheirOrder() throws SQLException {
         Stream<String> forms = Stream.of(
                 "org = (ARRAY(SELECT @()))[1]",

@@ -50,6 +50,7 @@ CREATE FUNCTION length(n int) RETURNS text LANGUAGE plpgsql AS $$ BEGIN RETURN '
 CREATE FUNCTION forgets() RETURNS int LANGUAGE plpgsql AS $$ BEGIN DELETE FROM orders; RETURN 1; EXCEPTION WHEN OTHERS THEN RETURN 0; END $$;
 CREATE FUNCTION tenant_or_none() RETURNS int LANGUAGE plpgsql AS $$ BEGIN RETURN current_setting('app.tenant')::int; EXCEPTION WHEN OTHERS THEN RETURN -1; END $$;
 CREATE FUNCTION login_limit() RETURNS text LANGUAGE plpgsql SET app.login_timeout = '1h' AS $$ BEGIN RETURN current_setting('app.login_timeout'); END $$;
+CREATE FUNCTION told(name text) RETURNS text LANGUAGE plpgsql SET search_path = pg_catalog AS $$ BEGIN RETURN coalesce(current_setting(name, true), 'none'); END $$;
 CREATE FUNCTION own_memory() RETURNS text LANGUAGE plpgsql SET work_mem = '7MB' AS $$ BEGIN RETURN current_setting('work_mem'); END $$;
 CREATE VIEW waves AS SELECT n, (n % 9973 - 4000) ^ 3 / 7::float8 AS x FROM generate_series(1, 150000) n GROUP BY n;
 CREATE TABLE wages (amount int PRIMARY KEY);

@@ -59,3 +59,4 @@ SELECT id, CASE WHEN paid THEN at ELSE 'infinity' END - '2024-01-01Z' FROM order
 SELECT o.count FROM orders o ;; SELECT (o).to_jsonb FROM orders o WHERE id = 1 ;; SELECT o.nothing FROM orders o ;; SELECT o.lower FROM orders o
 SELECT place, sum(height), stddev(height), hashtext('') FROM tides GROUP BY 1 ORDER BY 1
 SET search_path = public, ext ;; SELECT round(earth_distance(ll_to_earth(id, 0), ll_to_earth(0, 0))) FROM customers ORDER BY 1
+SET app.x = 7 ;; SELECT told('app.x'), told('app.y')
