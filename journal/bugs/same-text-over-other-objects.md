@@ -14,4 +14,4 @@
 
 **Cost.** If a quoted body calls a bare name and sets no search path, a new function of that name in any schema counts as a change until the position has passed it.
 
-**Left open,** by reading: operators and casts in quoted bodies, a table's row type as a column's type, and a composite that is also renamed behind a backlog.
+**[Closed later](operators-and-inner-fields.md):** operators and casts in quoted bodies, a table's row type as a column's type, and a composite that is also renamed behind a backlog.

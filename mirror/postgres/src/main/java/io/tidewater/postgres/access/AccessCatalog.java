@@ -66,8 +66,8 @@ record AccessCatalog(
             UNION ALL SELECT (datdba, datacl)::text FROM %s d""".formatted(HAS_EXPIRED, THIS_DATABASE));
 
     /** Columns are looked up for each relation. A join takes seconds where the catalogs' statistics lag. */
-    private static final String OBJECTS_DIGEST =
-            digestOf("""
+    private static final String OBJECTS_DIGEST = digestOf(
+            """
             SELECT (oid, nspname, nspowner, nspacl)::text FROM %s
             UNION ALL SELECT (oid, relname, reloptions, relnamespace, relowner, relacl, relrowsecurity, relforcerowsecurity)::text FROM %s
             UNION ALL SELECT (attrelid, attnum, attacl, attisdropped)::text FROM pg_attribute WHERE attacl IS NOT NULL
@@ -76,8 +76,9 @@ record AccessCatalog(
                 CASE WHEN relkind = 'v' THEN (SELECT xmin FROM pg_rewrite WHERE ev_class = own.oid AND rulename = '_RETURN') END)::text
               FROM (SELECT oid, relkind FROM %2$s UNION ALL SELECT oid, relkind FROM pg_class WHERE relkind = 'c') own
             UNION ALL SELECT (oid, xmin)::text FROM pg_enum
+            UNION ALL SELECT o::text FROM (%5$s) o
             UNION ALL SELECT (oid, proacl)::text FROM %s
-            UNION ALL SELECT p::text FROM @mirror@.read_policies() p""".formatted(OWN_SCHEMAS, OWN_RELATIONS, OWN_FUNCTIONS, REVOKED_BUILT_INS));
+            UNION ALL SELECT p::text FROM @mirror@.read_policies() p""".formatted(OWN_SCHEMAS, OWN_RELATIONS, OWN_FUNCTIONS, REVOKED_BUILT_INS, OutlineRow.OF_OPERATORS));
 
     /** Those for this database come last, and so beat those for all. See {@link SessionSettings#UNREADABLE}. */
     private static final String SETTINGS_OF = """
@@ -150,9 +151,16 @@ record AccessCatalog(
                 byOid(link, RELATIONS, RelationAccess.class),
                 byOid(link, POLICIES, PolicyRow.class),
                 Map.of(
-                        Kind.RELATION_OUTLINE, byOid(link, OutlineRow.OF_RELATIONS, OutlineRow.class),
-                        Kind.FUNCTION_OUTLINE, byOid(link, OutlineRow.OF_FUNCTIONS, OutlineRow.class),
-                        Kind.TYPE_OUTLINE, byOid(link, OutlineRow.OF_TYPES, OutlineRow.class)),
+                        Kind.RELATION_OUTLINE,
+                        byOid(link, OutlineRow.OF_RELATIONS, OutlineRow.class),
+                        Kind.FUNCTION_OUTLINE,
+                        byOid(link, OutlineRow.OF_FUNCTIONS, OutlineRow.class),
+                        Kind.TYPE_OUTLINE,
+                        byOid(link, OutlineRow.OF_TYPES, OutlineRow.class),
+                        Kind.DROPPED_FIELDS,
+                        byOid(link, OutlineRow.OF_DROPPED_FIELDS, OutlineRow.class),
+                        Kind.OWN_OPERATORS,
+                        byOid(link, OutlineRow.OF_OPERATORS, OutlineRow.class)),
                 withPasswords(link));
         link.run("COMMIT");
         return catalog;

@@ -44,6 +44,29 @@ record OutlineRow(String schema, String name, List<String> columns, List<Long> p
             FROM pg_type t JOIN pg_namespace n ON n.oid = typnamespace
             WHERE t.oid >= 16384 AND nspname !~ '^pg_temp' AND (typtype = 'e' OR typrelid IN (SELECT oid FROM pg_class WHERE relkind = 'c'))""".formatted(shown("nspname"), shown("typname"));
 
+    /** Goes outward from each row type that has lost a field, through arrays, domains, ranges and other row types. */
+    static final String OF_DROPPED_FIELDS = """
+            WITH RECURSIVE holders(type, relation, origin) AS (
+              SELECT reltype, 0::oid, oid FROM pg_class WHERE oid IN (SELECT attrelid FROM pg_attribute WHERE attisdropped)
+              UNION SELECT CASE WHEN objsubid = 0 THEN objid ELSE (SELECT reltype FROM pg_class WHERE oid = objid) END,
+                CASE WHEN objsubid = 0 THEN 0 ELSE objid END, origin
+              FROM holders, LATERAL (SELECT * FROM pg_depend WHERE refclassid = 'pg_type'::regclass AND refobjid = type OFFSET 0) d
+              WHERE classid = 'pg_type'::regclass OR classid = 'pg_class'::regclass AND objsubid > 0)
+            SELECT relation::bigint, json_build_object('schema', '', 'name', '', 'columns', '[]'::json, 'stamp', 0, 'parts', ARRAY[
+              bit_xor(hashtextextended(concat(origin, ARRAY(SELECT attnum FROM pg_attribute WHERE attrelid = origin AND attisdropped ORDER BY 1)) COLLATE "C", 0))])
+            FROM holders WHERE relation <> 0 GROUP BY relation
+            HAVING EXISTS (SELECT FROM %s AND c.oid = relation)""".formatted(AccessCatalog.OWN_RELATIONS);
+
+    /** Any role may make them for its temporary types, where no other session finds them. */
+    static final String OF_OPERATORS = """
+            WITH lasting AS (SELECT oid FROM pg_namespace WHERE nspname !~ '^pg_temp')
+            SELECT 0, json_build_object('schema', '', 'name', '', 'columns', '[]'::json, 'stamp', 0,
+              'parts', ARRAY[bit_xor(hashtextextended(part COLLATE "C", 0))])
+            FROM (SELECT (oid, oprnamespace, oprcode::oid)::text FROM pg_operator WHERE oid >= 16384 AND oprnamespace IN (TABLE lasting)
+              UNION ALL SELECT oid::text FROM pg_cast WHERE oid >= 16384
+                AND (SELECT bool_and(typnamespace IN (TABLE lasting)) FROM pg_type t WHERE t.oid IN (castsource, casttarget))) parts(part)
+            HAVING count(*) > 0""";
+
     private static String shown(String name) {
         return "CASE WHEN getdatabaseencoding() = 'UTF8' OR @mirror@.is_convertible(%s) THEN %1$s::text ELSE '?' END"
                 .formatted(name);

@@ -124,10 +124,13 @@ public final class Redefinitions {
             SourceView view =
                     then.namespace.views().find(QualifiedName.of(used)).orElseThrow();
             note("view", used.name(), ofView(read, used, view), decidesRows);
-        } else if (table != null
-                && record.hasOutlines()
-                && (decidesRows || rights.goesBySource(Rights.Target.of(table.schema())))) {
-            SourceView.oidOf(table.schema()).ifPresent(oid -> checkTable(read, table.schema(), oid, decidesRows));
+        } else if (table != null && record.hasOutlines()) {
+            SourceView.oidOf(table.schema()).ifPresent(oid -> {
+                checkFields(read.relation(), table.schema(), oid);
+                if (decidesRows || rights.goesBySource(Rights.Target.of(table.schema()))) {
+                    checkTable(read, table.schema(), oid, decidesRows);
+                }
+            });
         }
     }
 
@@ -188,7 +191,6 @@ public final class Redefinitions {
                                 ? now.hasDroppedColumn(number)
                                 : now.lacksColumn(number, column.name());
                 note("a column of table", table.name(), Standing.of(!isGone), decidesRows);
-                checkFields(SqlType.of(column.type()));
                 if (decidesRows) {
                     checkType(column);
                 }
@@ -249,18 +251,17 @@ public final class Redefinitions {
     }
 
     /** A stored value keeps the fields that its type has dropped since. Types are described late, so {@code live} cannot vouch for one. */
-    private void checkFields(SqlType stored) {
-        if (stored.scalar().identity() instanceof UserType type && !type.isEnum()) {
-            Optional<List<SourceType.Field>> fields =
-                    SourceType.of(then.namespace.database(), type).flatMap(SourceType::fields);
-            note(
-                    "type",
-                    type.typeName(),
-                    outlineOf(type)
-                            .map(now -> standing(Optional.of(now), () -> false))
-                            .orElse(Standing.of(fields.isEmpty() || then.position == live.position)),
-                    false);
-            fields.orElse(List.of()).forEach(field -> checkFields(SqlType.parse(field.type())));
+    private void checkFields(Relation relation, TableSchema table, long oid) {
+        Optional<ObjectOutline> dropped = (record.isDropped(Kind.RELATION, oid)
+                        ? record.named(Kind.RELATION_OUTLINE, table.namespace(), table.name())
+                        : Optional.of(oid))
+                .flatMap(now -> record.outline(Kind.DROPPED_FIELDS, now));
+        if (dropped.isPresent()
+                && table.sourceColumns().stream()
+                        .anyMatch(column -> SqlType.of(column.type()).scalar().identity() instanceof UserType type
+                                && !type.isEnum()
+                                && isScanned(relation, column))) {
+            note("a column's type in table", table.name(), standing(dropped, () -> false), false);
         }
     }
 
@@ -357,6 +358,15 @@ public final class Redefinitions {
             note("function", used.name(), standing, true);
         } else {
             note("function", used.name(), ofFunction(used), decidesRows);
+        }
+        Optional<ObjectOutline> operators = record.outline(Kind.OWN_OPERATORS, 0);
+        if (operators.isPresent()
+                && used.body().filter(SourceFunction.Body::quoted).isPresent()) {
+            note(
+                    "an operator or cast that may serve function",
+                    used.name(),
+                    standing(operators, () -> false),
+                    decidesRows);
         }
         List<SourceFunction> seen = functionsSeenBy(used);
         for (QualifiedName called : LateBoundCalls.in(used, then.namespace.database(), record)) {

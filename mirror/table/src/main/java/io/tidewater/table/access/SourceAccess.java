@@ -39,7 +39,11 @@ public final class SourceAccess {
         RELATION_OUTLINE("relation_outline."),
         FUNCTION_OUTLINE("function_outline."),
         /** Of an enum or a composite type. */
-        TYPE_OUTLINE("type_outline.");
+        TYPE_OUTLINE("type_outline."),
+        /** By a table's oid, of the fields that have been dropped at any depth of its columns' types, if there are any. */
+        DROPPED_FIELDS("dropped_fields."),
+        /** Under the oid 0, of all operators and casts of the database's own, if there are any. */
+        OWN_OPERATORS("own_operators.");
 
         private final String prefix;
 

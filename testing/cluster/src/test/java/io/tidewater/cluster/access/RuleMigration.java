@@ -53,6 +53,10 @@ enum RuleMigration {
     OVERLOAD_OFF_THE_PATH("CREATE OR REPLACE FUNCTION @_base.abs(n int) RETURNS int LANGUAGE sql AS 'SELECT ?'"),
     DROP_A_FIELD("ALTER TYPE card DROP ATTRIBUTE IF EXISTS pin; GRANT SELECT ON cards TO ann", "cards"),
     DROP_AN_INNER_FIELD("ALTER TYPE code DROP ATTRIBUTE IF EXISTS pin; GRANT SELECT ON safes TO ann", "safes"),
+    DROP_A_FIELD_OF_A_ROW_TYPE("ALTER TABLE lock DROP IF EXISTS pin; GRANT SELECT ON gates TO ann", "gates"),
+    DROP_A_FIELD_OF_A_RENAMED_TYPE("""
+            DO $$ BEGIN EXECUTE format('ALTER TYPE %s RENAME TO badge#', (SELECT pg_typeof(id) FROM badges)); END $$;
+            ALTER TYPE badge# DROP ATTRIBUTE IF EXISTS pin; GRANT SELECT ON badges TO ann""", "badges"),
     NARROW_AND_GRANT_A_VIEW_OF_THE_COMPANION(
             "CREATE OR REPLACE VIEW tagged AS SELECT xmlelement(name a, ?)::text AS id; GRANT SELECT ON tagged TO ann",
             "tagged"),
@@ -110,6 +114,8 @@ enum RuleMigration {
             "cards",
             "safes",
             "claimed",
+            "gates",
+            "badges",
             "tagged",
             "marked");
 
@@ -156,6 +162,8 @@ enum RuleMigration {
             CREATE VIEW absolute AS SELECT by_abs(id) AS id FROM docs;
             CREATE TYPE card AS (holder int, pin int); CREATE TABLE cards AS SELECT (1, 9)::card AS id;
             CREATE TYPE code AS (holder int, pin int); CREATE TYPE safe AS (codes code[]); CREATE TABLE safes AS SELECT ROW(ARRAY[(1, 9)::code])::safe AS id;
+            CREATE TABLE lock (holder int, pin int); GRANT SELECT ON lock TO ann; CREATE TABLE gates AS SELECT (1, 9)::lock AS id;
+            CREATE TYPE badge AS (holder int, pin int); CREATE TABLE badges AS SELECT (1, 9)::badge AS id;
             CREATE TYPE pair AS (a int, b int); CREATE TABLE claimed AS SELECT (1, 2)::pair AS id;
             CREATE VIEW tagged AS SELECT xmlelement(name a, 9)::text AS id; CREATE VIEW marked AS SELECT xmlelement(name a, 9)::text AS id""";
 
