@@ -10,4 +10,4 @@
 
 **Test.** `AsOfIT.whatHasSinceBeenExcludedStaysClosed`.
 
-**Cost.** One lookup for each scan of a read behind `live`. What a migration excludes and another then drops counts as dropped.
+**Cost.** One lookup for each scan of a read behind `live`. [Two more ways](exclusion-outlived-by-a-drop-or-cursor.md) were closed later.

@@ -16,6 +16,7 @@ import io.tidewater.table.access.AccessStore;
 import io.tidewater.table.access.Grants;
 import io.tidewater.table.access.User;
 import io.tidewater.table.metalog.Metalog;
+import io.tidewater.table.metalog.MetalogEntry;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
@@ -83,7 +84,7 @@ public final class UserCommand {
         }
         Grants grants = tables.addedTo(asSource ? Grants.AS_SOURCE : Grants.NONE, tables.known(config));
         var credentials = new Credentials(name, password.get(), Secret.generate());
-        access(config).update(list -> {
+        widen(config, list -> {
             if (name.equals(ClusterConfig.OWNER) || list.user(name).isPresent()) {
                 throw new UserError("There is already a user '%s'.".formatted(name));
             }
@@ -109,7 +110,10 @@ public final class UserCommand {
         tables.requireSome();
         ClusterConfig config = folder.open().config();
         List<GrantOptions.Table> known = tables.known(config);
-        change(config, tables.user, user -> user.withGrants(tables.addedTo(user.grants(), known)));
+        widen(config, list -> {
+            User user = find(list, tables.user);
+            return list.with(user.withGrants(tables.addedTo(user.grants(), known)));
+        });
     }
 
     @Command(
@@ -160,12 +164,24 @@ public final class UserCommand {
         return list.user(name).orElseThrow(() -> new UserError("There is no read-only user '%s'.".formatted(name)));
     }
 
+    private static void widen(ClusterConfig config, UnaryOperator<AccessList> change) {
+        S3ObjectStore store = S3ObjectStore.open(config);
+        new AccessStore(store, Environment.SYSTEM)
+                .grant(requireMirror(store, config).through(), change);
+    }
+
     private static AccessStore access(ClusterConfig config) {
         S3ObjectStore store = S3ObjectStore.open(config);
-        // The list of users does not name its mirror, but the metalog does, and refuses to be read as another's.
-        if (Metalog.chain(store, Environment.SYSTEM, config.id()).head().isEmpty()) {
-            throw new UserError("The store holds no mirror. Check store.url, or run `tidewater up` first.");
-        }
+        var _ = requireMirror(store, config);
         return new AccessStore(store, Environment.SYSTEM);
+    }
+
+    /** The list of users does not name its mirror, but the metalog does, and refuses to be read as another's. */
+    private static MetalogEntry requireMirror(S3ObjectStore store, ClusterConfig config) {
+        return Metalog.chain(store, Environment.SYSTEM, config.id())
+                .head()
+                .map(head -> MetalogEntry.decode(head.payload()))
+                .orElseThrow(() ->
+                        new UserError("The store holds no mirror. Check store.url, or run `tidewater up` first."));
     }
 }

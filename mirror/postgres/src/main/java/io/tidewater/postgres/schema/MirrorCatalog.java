@@ -16,6 +16,8 @@ import io.tidewater.postgres.rows.UnfitValueException;
 import io.tidewater.table.access.Grants;
 import io.tidewater.table.schema.AttributeChange;
 import io.tidewater.table.schema.Attributes;
+import io.tidewater.table.schema.ChoiceMarks;
+import io.tidewater.table.schema.Column;
 import io.tidewater.table.schema.Description;
 import io.tidewater.table.schema.ExcludedColumn;
 import io.tidewater.table.schema.GeneratedColumn;
@@ -441,6 +443,9 @@ public final class MirrorCatalog {
     Optional<SchemaPlan.Keep> describe(Notice.Described notice, Set<Long> moved, Set<String> recomputed) {
         MirroredTable known = byOid.get(notice.oid());
         SourceTable now = notice.table().orElse(null);
+        if (known != null && (now == null || withholdsColumnOf(known, now))) {
+            noteWithdrawal();
+        }
         if (now == null) {
             if (known != null) {
                 absentees.add(known, false);
@@ -472,6 +477,23 @@ public final class MirrorCatalog {
                 return Optional.of(plan);
             }
         }
+    }
+
+    private static boolean withholdsColumnOf(MirroredTable known, SourceTable now) {
+        return ExcludedColumn.of(now.attributes()).stream()
+                .anyMatch(excluded -> known.schema().sourceColumns().stream()
+                        .anyMatch(column -> Column.place(column.id()) == excluded.id()));
+    }
+
+    /** Once the source has dropped what was withheld, only this keeps it closed at earlier positions. */
+    private void noteWithdrawal() {
+        if (excludesAnything()) {
+            describeDatabase(ChoiceMarks.afterWithdrawal(database));
+        }
+    }
+
+    private boolean excludesAnything() {
+        return !database.get("exclusions.allow_list").orElse("null").equals("null");
     }
 
     private void redefine(MirroredTable known, MirroredTable now) {
@@ -594,8 +616,7 @@ public final class MirrorCatalog {
 
     /** Under DDL that went unseen, this transaction's rows may have values that are withheld, here or in another table. */
     public void distrustFeed(MirroredTable table) {
-        if (!ExcludedColumn.of(table.schema()).isEmpty()
-                || !database().get("exclusions.allow_list").orElse("null").equals("null")) {
+        if (!ExcludedColumn.of(table.schema()).isEmpty() || excludesAnything()) {
             successions.forbid(table);
         }
     }
@@ -628,6 +649,7 @@ public final class MirrorCatalog {
      */
     public void dropAll(boolean sameHistory, boolean sameDatabase) {
         copiesAll = true;
+        noteWithdrawal();
         authorship.clear();
         successions.await(byOid.values(), sameHistory, sameDatabase);
         byOid.values().forEach(table -> absentees.add(table, sameHistory));

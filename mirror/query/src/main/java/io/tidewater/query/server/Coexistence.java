@@ -15,6 +15,8 @@ import io.tidewater.query.system.Redefinitions.Change;
 import io.tidewater.query.system.RelationNamespace;
 import io.tidewater.query.system.SearchPath;
 import io.tidewater.scan.snapshot.Snapshot;
+import io.tidewater.table.access.Grants;
+import io.tidewater.table.access.PresentTables;
 import io.tidewater.table.access.Rights;
 import io.tidewater.table.access.SourceAccess;
 import io.tidewater.table.schema.Attributes;
@@ -22,6 +24,7 @@ import io.tidewater.table.schema.SourceFunction;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 
 /**
  * Keeps a user's read from pairing the newest rights with definitions that the source has replaced since the read's position.
@@ -45,10 +48,12 @@ final class Coexistence {
             Caffeine.newBuilder().executor(Runnable::run).weakKeys().build();
 
     private final Shared shared;
+    private final String user;
     private final SessionReads reads;
     private final SessionViews views;
 
-    Coexistence(Shared shared, SessionReads reads, SessionViews views) {
+    Coexistence(Shared shared, String user, SessionReads reads, SessionViews views) {
+        this.user = user;
         this.shared = shared;
         this.reads = reads;
         this.views = views;
@@ -92,6 +97,27 @@ final class Coexistence {
         }
     }
 
+    /** A grant here opens no table or column that was dropped before it. That holds for any source. */
+    void requireEarlierGrant(BoundQuery query, Rights rights, Snapshot read, PresentTables present) {
+        if (!rights.grants().owner()) {
+            PastRules.gone(query, present).ifPresent(what -> {
+                var former = new Rights(grantsAt(read, rights), rights.access(), rights.role());
+                if (!gaveTheSame(former, _ -> {
+                    query.plan().require(former);
+                    return IntStream.range(0, query.requests().size())
+                            .mapToObj(index -> Rights.Target.of(query.plan().tableOfRequest(index)))
+                            .allMatch(table -> rights.goesBySource(table) || !former.goesBySource(table));
+                })) {
+                    throw Denials.redefined(what, !reads.isPinned());
+                }
+            });
+        }
+    }
+
+    private Grants grantsAt(Snapshot read, Rights rights) {
+        return shared.users().grantsAt(user, rights.grants(), read.position());
+    }
+
     private static boolean concerns(Rights rights) {
         return !rights.grants().owner() && rights.access().exists();
     }
@@ -114,7 +140,7 @@ final class Coexistence {
         if (changes.stream().noneMatch(Change::decidesRows)) {
             SourceAccess record = RECORDS.get(read.database());
             var former = new Rights(
-                    rights.grants(),
+                    grantsAt(read, rights),
                     record,
                     rights.role().flatMap(role -> record.role(role.role().name())));
             if (gaveTheSame(former, isSameUnder)

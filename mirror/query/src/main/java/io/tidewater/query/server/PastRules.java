@@ -4,7 +4,6 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import io.tidewater.base.Position;
 import io.tidewater.dialect.AccessBasis;
-import io.tidewater.dialect.ScanPlan;
 import io.tidewater.pgsql.PgException;
 import io.tidewater.pgsql.SqlState;
 import io.tidewater.pgsql.codec.Codecs;
@@ -19,10 +18,13 @@ import io.tidewater.scan.snapshot.Snapshot;
 import io.tidewater.table.access.PresentTables;
 import io.tidewater.table.access.Rights;
 import io.tidewater.table.access.SourceAccess;
+import io.tidewater.table.schema.Attributes;
 import io.tidewater.table.schema.ChoiceMarks;
+import io.tidewater.table.schema.TableSchema;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.Optional;
+import java.util.function.IntPredicate;
 import java.util.regex.Pattern;
 
 /** The setting {@code tidewater.as_of}, and what a read under it may not show. */
@@ -87,19 +89,31 @@ final class PastRules {
 
     /** This holds for every read behind {@code live}. */
     static void requireStillMirrored(BoundQuery query, PresentTables present) {
-        QueryPlan plan = query.plan();
-        for (ScanPlan scan : plan.translation().scans()) {
-            int index = plan.requestIndex(scan.index());
-            if (index >= 0) {
-                present.leftOut(
-                                plan.tableOfRequest(index),
-                                query.scope().snapshot().database(),
-                                column -> query.requests().get(index).uses(column))
-                        .ifPresent(what -> {
-                            throw leftOut(what);
-                        });
+        firstLack(query, present::leftOut).ifPresent(what -> {
+            throw leftOut(what);
+        });
+    }
+
+    /** Names a table or column that the query uses, and that the mirror no longer has. */
+    static Optional<String> gone(BoundQuery query, PresentTables present) {
+        return firstLack(query, present::gone);
+    }
+
+    private interface Lack {
+        Optional<String> in(TableSchema table, Attributes then, IntPredicate usesColumn);
+    }
+
+    private static Optional<String> firstLack(BoundQuery query, Lack lack) {
+        for (int index = 0; index < query.requests().size(); index++) {
+            Optional<String> what = lack.in(
+                    query.plan().tableOfRequest(index),
+                    query.scope().snapshot().database(),
+                    query.requests().get(index)::uses);
+            if (what.isPresent()) {
+                return what;
             }
         }
+        return Optional.empty();
     }
 
     private static PgException leftOut(String what) {

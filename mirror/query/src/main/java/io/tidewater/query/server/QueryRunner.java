@@ -117,7 +117,7 @@ final class QueryRunner implements AutoCloseable {
         rights = new SessionRights(shared.users(), client, environment, reads::checkWanted);
         conventions = new SessionConventions(
                 client, Description.isAwaited(shared.context().config()), rights::startingSettings);
-        coexistence = new Coexistence(shared, reads, views);
+        coexistence = new Coexistence(shared, client.user(), reads, views);
         description = new DescriptionGate(shared.context(), reads);
         description.awaitFirstSnapshot(client.user());
         reads.latest().ifPresent(this::follow);
@@ -564,25 +564,28 @@ final class QueryRunner implements AutoCloseable {
     }
 
     private void requireStillMirrored(BoundQuery run, Snapshot read) {
-        shared.users()
-                .access()
-                .tablesAfter(read.position())
-                .ifPresent(present -> PastRules.requireStillMirrored(run, present));
+        shared.users().access().tablesAfter(read.position()).ifPresent(present -> {
+            PastRules.requireStillMirrored(run, present);
+            coexistence.requireEarlierGrant(run, conventions.meaning().rights(), read, present);
+        });
     }
 
     /** What must still hold whenever the client takes rows. */
     private Runnable fetchCheck(PreparedQuery query, BoundQuery run) {
         Runnable style = styleCheck(query, run.plan().namespace());
         Meaning computed = conventions.meaning();
-        Runnable stillAllowed =
-                rights.watch(Optional.ofNullable(run.scope().snapshotIfRead()), computed.rights(), now -> {
-                    if (!isSameUnder(now, computed, query, run.plan())) {
-                        throw new PgException(
-                                        SqlState.INSUFFICIENT_PRIVILEGE,
-                                        "permission denied: a policy or role has changed since the query began")
-                                .withHint("Run it again.");
-                    }
-                });
+        Optional<Snapshot> read = Optional.ofNullable(run.scope().snapshotIfRead());
+        Runnable stillMirrored =
+                () -> read.flatMap(at -> shared.users().access().tablesAfter(at.position()))
+                        .ifPresent(present -> PastRules.requireStillMirrored(run, present));
+        Runnable stillAllowed = rights.watch(read, computed.rights(), stillMirrored, now -> {
+            if (!isSameUnder(now, computed, query, run.plan())) {
+                throw new PgException(
+                                SqlState.INSUFFICIENT_PRIVILEGE,
+                                "permission denied: a policy or role has changed since the query began")
+                        .withHint("Run it again.");
+            }
+        });
         return () -> {
             style.run();
             stillAllowed.run();

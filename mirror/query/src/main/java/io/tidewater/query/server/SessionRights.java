@@ -213,7 +213,7 @@ final class SessionRights {
      *
      * @param accept gets new rights, under the role that the statement had, and throws if they do not cover the result
      */
-    Runnable watch(Optional<Snapshot> read, Rights held, Consumer<Rights> accept) {
+    Runnable watch(Optional<Snapshot> read, Rights held, Runnable atEachLook, Consumer<Rights> accept) {
         RoleSetting role = roleSetting();
         return new Runnable() {
             private long looks = users.looks();
@@ -230,6 +230,7 @@ final class SessionRights {
                         }
                         return current;
                     });
+                    atEachLook.run();
                     looks = now;
                 }
             }

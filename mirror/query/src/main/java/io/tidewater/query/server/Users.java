@@ -273,6 +273,21 @@ public final class Users {
         };
     }
 
+    /** What a user who holds these grants now held at a position. What the source gives has its own past. */
+    Grants grantsAt(String name, Grants held, Position position) {
+        Optional<UUID> id = store.current().user(name).map(User::id);
+        try {
+            return (held.asSource() ? Grants.AS_SOURCE : Grants.NONE)
+                    .plus(store.at(position)
+                            .user(name)
+                            .filter(user -> id.equals(Optional.of(user.id())))
+                            .map(views.current()::addedTo)
+                            .orElse(Grants.NONE));
+        } catch (StoreException _) {
+            throw unconfirmed();
+        }
+    }
+
     /** The owner first. */
     List<String> names() {
         AccessList list = store.current();
@@ -292,13 +307,17 @@ public final class Users {
 
     private AccessList requireTrusted() {
         if (!everRead || hasLapsed()) {
-            throw new PgException(
-                            SqlState.CANNOT_CONNECT_NOW,
-                            "this node cannot confirm your grants, because it cannot read them from the store")
-                    .withHint("Try another query node. One that is cut off trusts grants for the setting %s."
-                            .formatted(Settings.QUERY_ACCESS_TIMEOUT.name()));
+            throw unconfirmed();
         }
         return store.current();
+    }
+
+    private static PgException unconfirmed() {
+        return new PgException(
+                        SqlState.CANNOT_CONNECT_NOW,
+                        "this node cannot confirm your grants, because it cannot read them from the store")
+                .withHint("Try another query node. One that is cut off trusts grants for the setting %s."
+                        .formatted(Settings.QUERY_ACCESS_TIMEOUT.name()));
     }
 
     private void trustUntil(long nanos) {

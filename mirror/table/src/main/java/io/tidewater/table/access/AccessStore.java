@@ -1,12 +1,16 @@
 package io.tidewater.table.access;
 
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
 import io.tidewater.base.Environment;
 import io.tidewater.base.Json;
+import io.tidewater.base.Position;
 import io.tidewater.base.UserError;
 import io.tidewater.objects.Listing;
 import io.tidewater.objects.ObjectStore;
 import io.tidewater.objects.Retries;
 import io.tidewater.objects.StoreException;
+import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.function.UnaryOperator;
@@ -15,6 +19,8 @@ import java.util.function.UnaryOperator;
  * The access list as numbered objects, {@code access/1}, {@code access/2} and so on. Each holds the whole list and is
  * created only if absent, so two changes never overwrite one another. None is ever deleted. Each change is
  * stored under two numbers and readers list, so no one object that the store loses can undo or hide it. Any thread may call.
+ *
+ * <p>An empty object such as {@code access/3.1234} dates a change by the mirror's position.
  */
 public final class AccessStore {
     private static final String PREFIX = "access/";
@@ -23,9 +29,15 @@ public final class AccessStore {
     /** @param id lets a writer whose reply was lost recognize its own revision */
     record Revision(int format, long number, UUID id, AccessList list) {}
 
+    /** The keys that date the changes up to a number. */
+    private record Dates(long through, List<String> keys) {}
+
     private final ObjectStore store;
     private final Environment environment;
     private final AccessBulletins bulletins;
+    private final Cache<Long, AccessList> listsBefore =
+            CacheBuilder.newBuilder().maximumSize(16).build();
+    private volatile Dates dates = new Dates(0, List.of());
     private volatile Revision newest = new Revision(FORMAT, 0, new UUID(0, 0), AccessList.EMPTY);
 
     public AccessStore(ObjectStore store, Environment environment) {
@@ -60,9 +72,47 @@ public final class AccessStore {
 
     /** Stores a change to the newest list, asking again if another change came first. */
     public void update(UnaryOperator<AccessList> change) {
+        update(Optional.empty(), change);
+    }
+
+    /** The same for one that gives access, and that {@link #at} must leave out before the mirror's present position. */
+    public void grant(Position present, UnaryOperator<AccessList> change) {
+        update(Optional.of(present), change);
+    }
+
+    /**
+     * The {@link #current} list as it was before the first grant that came after this position. Releases up to 0.5.0 dated none.
+     *
+     * @throws StoreException if the store gives no answer
+     */
+    public AccessList at(Position position) {
+        Revision head = newest;
+        Dates known = dates;
+        if (known.through < head.number()) {
+            known = new Dates(head.number(), new Listing(environment, store, PREFIX, "\\d{12}\\.\\d{1,18}").all());
+            dates = known;
+        }
+        return known.keys.stream()
+                .filter(key -> Long.parseLong(key.substring(key.indexOf('.') + 1)) > position.value())
+                .map(key -> Long.parseLong(key.substring(PREFIX.length(), key.indexOf('.'))))
+                .filter(number -> number <= head.number())
+                .findFirst()
+                .map(number -> listsBefore.asMap().computeIfAbsent(number, this::readBefore))
+                .orElse(head.list());
+    }
+
+    private AccessList readBefore(long number) {
+        return Retries.call(environment, () -> read(key(number - 1)))
+                .map(Revision::list)
+                .orElse(AccessList.EMPTY);
+    }
+
+    private void update(Optional<Position> date, UnaryOperator<AccessList> change) {
         while (true) {
             Revision head = Retries.call(environment, this::head);
             var next = new Revision(FORMAT, head.number() + 1, environment.newId(), change.apply(head.list()));
+            date.ifPresent(position ->
+                    Retries.createUnique(environment, store, key(next.number()) + "." + position.value(), new byte[0]));
             Retries.createUnique(environment, store, key(next.number()), Json.bytes(next));
             if (Retries.call(environment, () -> read(key(next.number())))
                     .orElseThrow()

@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 
@@ -28,23 +29,32 @@ public final class PresentTables {
     }
 
     /**
-     * Names the table, or a column that is used, if it may have been excluded by a setting or a migration. After a new choice,
+     * Names the table, or a column that is used, if it may have been excluded by a setting or a migration. After a new exclusion,
      * nothing tells that from being dropped.
      *
      * @param then the database's attributes at the table's position
      */
     public Optional<String> leftOut(TableSchema table, Attributes then, IntPredicate usesColumn) {
+        return lacking(table, then, usesColumn, () -> ChoiceMarks.mayHaveExcluded(then, database));
+    }
+
+    /** The same, also if it has been dropped. */
+    public Optional<String> gone(TableSchema table, Attributes then, IntPredicate usesColumn) {
+        return lacking(table, then, usesColumn, () -> true);
+    }
+
+    private Optional<String> lacking(
+            TableSchema table, Attributes then, IntPredicate usesColumn, BooleanSupplier countsDropped) {
         TableSchema same = byFirstId.get(Grants.firstId(table));
         if (same != null && same.id() == table.id() && same.version() == table.version()) {
             return Optional.empty();
         }
-        boolean isChosenAnew = ChoiceMarks.differ(then, database);
         // Another history may have given its oid and its columns' numbers to others.
         boolean byNumbers = SourceAccess.identityIn(then).equals(SourceAccess.identityIn(database));
         TableSchema now = same != null || byNumbers ? same : byName.get(List.of(table.namespace(), table.name()));
         if (now == null) {
             return Optional.of("table \"%s\"".formatted(table.name()))
-                    .filter(_ -> isChosenAnew || (byNumbers && isAtSource(table)));
+                    .filter(_ -> countsDropped.getAsBoolean() || (byNumbers && isAtSource(table)));
         }
         Predicate<Column> isKept = column -> now.columns().stream()
                 .anyMatch(kept -> byNumbers
@@ -57,7 +67,7 @@ public final class PresentTables {
                         : it.name().equals(column.name()));
         return table.sourceColumns().stream()
                 .filter(column -> usesColumn.test(column.id()))
-                .filter(isChosenAnew ? isKept.negate() : isExcluded)
+                .filter(countsDropped.getAsBoolean() ? isKept.negate() : isExcluded)
                 .findFirst()
                 .map(column -> "column \"%s\" of table \"%s\"".formatted(column.name(), table.name()));
     }

@@ -1,5 +1,7 @@
 package io.tidewater.table.schema;
 
+import java.util.Optional;
+
 /** The attributes of a database that change whenever its mirrored tables and columns are chosen anew. */
 public final class ChoiceMarks {
     /** The topic that records a choice as it is made. */
@@ -11,7 +13,22 @@ public final class ChoiceMarks {
     /** The topic that names the choice under which every table was last described. */
     public static final String IN_FORCE = "choice";
 
+    /** Counts the times that a table or column may have come under an exclusion with no new choice. */
+    private static final String WITHDRAWALS = "withdrawals.count";
+
     private ChoiceMarks() {}
+
+    public static Attributes afterWithdrawal(Attributes database) {
+        return database.with(
+                WITHDRAWALS,
+                Optional.of(Long.toString(
+                        database.get(WITHDRAWALS).map(Long::parseLong).orElse(0L) + 1)));
+    }
+
+    /** By a choice or by a migration, between two positions. */
+    public static boolean mayHaveExcluded(Attributes earlier, Attributes later) {
+        return differ(earlier, later) || !earlier.get(WITHDRAWALS).equals(later.get(WITHDRAWALS));
+    }
 
     /** Whether a choice was made, or came into force, between two positions. */
     public static boolean differ(Attributes earlier, Attributes later) {

@@ -11,8 +11,11 @@ import java.util.List;
  */
 public record ExcludedColumn(int id, String name) {
     public static List<ExcludedColumn> of(TableSchema table) {
-        return table.attributes()
-                .get("excluded")
+        return of(table.attributes());
+    }
+
+    public static List<ExcludedColumn> of(Attributes table) {
+        return table.get("excluded")
                 .map(json -> List.of(Json.parse(json.getBytes(StandardCharsets.UTF_8), ExcludedColumn[].class)))
                 .orElse(List.of());
     }

@@ -4,8 +4,10 @@ import static io.tidewater.cluster.TestCluster.rows;
 import static io.tidewater.cluster.TestCluster.update;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.tidewater.cluster.TestCluster;
+import io.tidewater.testkit.Eventually;
 import io.tidewater.testkit.TestPostgres;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -177,6 +179,63 @@ class AsOfIT {
         }
     }
 
+    @Test
+    void aGrantHereOpensNothingThatWasDroppedBeforeIt() throws SQLException {
+        update(source, """
+                CREATE SCHEMA hr; CREATE TYPE hr.card AS (holder int, pin int); CREATE VIEW hr.top AS SELECT 9 AS pay;
+                CREATE TABLE hr.staff (id int PRIMARY KEY, pay int, card hr.card); CREATE TABLE hr.raises AS SELECT 9 AS pay""");
+        cluster.awaitPostgres();
+        try (Connection early = cluster.newUser("early", "--schema", "hr");
+                Connection late = cluster.newUser("late", "stock")) {
+            assertThat(rows(early, "SELECT count(*) FROM hr.staff, hr.raises, hr.top"))
+                    .containsExactly("0");
+            String before = positionAfter("INSERT INTO hr.staff VALUES (1, 9, (1, 9))");
+            cluster.awaitPostgres();
+            update(source, """
+                    ALTER TABLE hr.staff DROP pay; DROP TABLE hr.raises; ALTER TYPE hr.card DROP ATTRIBUTE pin;
+                    CREATE OR REPLACE VIEW hr.top AS SELECT 0 AS pay""");
+            cluster.awaitPostgres();
+            cluster.run("user grant late --schema hr").succeeded();
+
+            assertThat(asOf(late, before, "SELECT id FROM hr.staff")).containsExactly("1");
+            for (String query : List.of(
+                    "SELECT pay FROM hr.staff",
+                    "SELECT 9 FROM hr.staff WHERE pay = 9",
+                    "SELECT pay FROM hr.staff WHERE to_jsonb(id) @@ '$ < 3'",
+                    "SELECT substr(card::text, 4, 1) FROM hr.staff",
+                    "TABLE hr.raises",
+                    "TABLE hr.top")) {
+                assertThat(asOf(early, before, query)).as(query).containsExactly("9");
+                assertThatThrownBy(() -> rows(late, query), query).hasMessageContaining("has been changed");
+            }
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            op | n + 0::numeric | (int, numeric) RETURNS numeric | OPERATOR + (FUNCTION = zero, LEFTARG = int, RIGHTARG = numeric)
+            ca | n::text | (int) RETURNS text | CAST (int AS text) WITH FUNCTION zero(int)
+            """)
+    void aGrantOpensNoQuotedBodyFromBeforeAnOperatorOrCast(String name, String body, String signature, String routine)
+            throws SQLException {
+        update(source, """
+                CREATE ROLE %1$s LOGIN; CREATE FUNCTION %1$s(n int) RETURNS int LANGUAGE sql AS 'SELECT (%2$s)::int';
+                CREATE VIEW %1$s AS SELECT %1$s(9)""".formatted(name, body));
+        cluster.awaitPostgres();
+        try (Connection user = cluster.newUser(name, "--as-source")) {
+            String before = positionAfter("UPDATE notes SET secret = secret");
+            update(
+                    source,
+                    "CREATE FUNCTION zero%s RETURN 0::bigint; CREATE %s; GRANT SELECT ON %3$s TO %3$s"
+                            .formatted(signature, routine, name));
+            cluster.awaitPostgres();
+
+            assertThatThrownBy(() -> asOf(user, before, "TABLE " + name)).hasMessageContaining("has been changed");
+        } finally {
+            update(source, "DROP FUNCTION IF EXISTS zero CASCADE");
+        }
+    }
+
     /** Comes last, since it has everything copied and described again. */
     @Test
     @Order(Integer.MAX_VALUE)
@@ -239,9 +298,22 @@ class AsOfIT {
                     "SELECT pin FROM \"doors$changes\"");
 
             String unmigrated = positionAfter("INSERT INTO cards VALUES (2)");
-            update(source, "ALTER TABLE doors RENAME code TO pin2; ALTER TABLE cards RENAME TO keys2");
-            cluster.awaitPostgres();
+            try (Connection open = cluster.mirror("live")) {
+                update(open, "DECLARE codes CURSOR WITH HOLD FOR SELECT code FROM doors, generate_series(1, 100000)");
+                update(open, "DECLARE ids CURSOR WITH HOLD FOR SELECT id FROM doors");
+                update(source, "ALTER TABLE doors RENAME code TO pin2; ALTER TABLE cards RENAME TO keys2");
+                cluster.awaitPostgres();
+                Eventually.until(
+                        "the cursor has ended",
+                        () -> String.valueOf(catchThrowable(() -> rows(open, "FETCH codes")))
+                                .contains("no longer mirrored"));
+                assertThat(rows(open, "FETCH ids")).containsExactly("1");
+            }
             assertThat(asOf(live, unmigrated, "SELECT id FROM doors")).containsExactly("1");
+            assertLeftOut(live, "TABLE cards", "SELECT code FROM doors");
+
+            update(source, "ALTER TABLE doors DROP pin2; DROP TABLE keys2");
+            cluster.awaitPostgres();
             assertLeftOut(live, "TABLE cards", "SELECT code FROM doors");
         }
     }
