@@ -12,4 +12,4 @@
 
 **Not done.** Inheriting `default_transaction_read_only` would stop read-only roles from keeping own views. Giving the database's settings to users without a role would show them secrets, so only views and policies get those. A second tester (a model) found that the companion then read null. It now refuses them.
 
-An application's setting in `postgresql.conf` read as null too. Capture now lists those from `pg_file_settings`, with only short values, since keys are kept there. If its role may not read that view, the bug remains: `SessionDefaultsIT` has the test. Probing the names that policies and functions mention is untried.
+An application's setting in `postgresql.conf` read as null too. Capture now lists those from `pg_file_settings`, with only short values, since keys are kept there. It also [asks for the names that policies use](setting-of-the-server-read-as-missing.md).

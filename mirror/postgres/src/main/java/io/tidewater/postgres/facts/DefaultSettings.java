@@ -59,18 +59,27 @@ final class DefaultSettings implements Fact {
               WHERE lower(f.name COLLATE "C") = lower(s.name COLLATE "C") AND applied ORDER BY seqno DESC LIMIT 1), boot_val, 'Default')
             FROM pg_settings s WHERE lower(s.name COLLATE "C") %s""".formatted(AMONG_NAMES);
 
-    /** The application's own, which no other view lists. A long value may be a key that is kept out of the database, so it stays there. */
+    /** A long value of the application's may be a key that is kept out of the database, so it stays there. */
+    static final String IF_SHORT =
+            "CASE WHEN setting COLLATE \"C\" ~ '^[ -~]{0,7}$' THEN setting ELSE '%s' END".formatted(Convention.UNKNOWN);
+
+    /** The application's own, which no other view lists. */
     private static final String CUSTOM_OF_FILES = """
-            SELECT lower(name COLLATE "C"), CASE WHEN setting COLLATE "C" ~ '^[ -~]{0,7}$' THEN setting ELSE '%s' END
+            SELECT lower(name COLLATE "C"), %s
             FROM pg_file_settings WHERE applied AND name COLLATE "C" ~* '^(?!tidewater[.])[!-~]+[.][!-~]+$'
               AND lower(name COLLATE "C") NOT IN (SELECT lower(name COLLATE "C") FROM pg_settings)
-            ORDER BY seqno DESC""".formatted(Convention.UNKNOWN);
+            ORDER BY seqno DESC""".formatted(IF_SHORT);
 
     private record Assignment(String role, String name, String value) {}
 
     /** All that the defaults change with. */
     private record Version(
-            String owner, String loaded, boolean readsFiles, List<Assignment> overrides, Attributes equipment) {
+            String owner,
+            String loaded,
+            boolean readsFiles,
+            List<Assignment> overrides,
+            Attributes equipment,
+            Set<String> named) {
         boolean hides(String name) {
             return overrides.stream()
                     .anyMatch(it -> it.name.equals(name) && (it.role.isEmpty() || it.role.equals(owner)));
@@ -80,6 +89,7 @@ final class DefaultSettings implements Fact {
     private final SourceUrl url;
     private final Fact equipped = new PolledFact(Equipment.TOPIC, Equipment.QUERY);
     private final Fact equippedWithFiles = new PolledFact(Equipment.TOPIC, Equipment.QUERY_WITH_FILES);
+    private final NamedSettings named = new NamedSettings();
     private @Nullable Version version;
     private Attributes defaults = Attributes.NONE;
 
@@ -98,10 +108,12 @@ final class DefaultSettings implements Fact {
                 link.query(OVERRIDES, row -> new Assignment(row.getString(1), row.getString(2), row.getString(3)));
         Attributes equipment =
                 (link.one(Equipment.READS_FILES, row -> row.getBoolean(1)) ? equippedWithFiles : equipped).read(link);
+        Set<String> names = named.names(link);
         Version now = link.one(
                 """
                 SELECT session_user, pg_conf_load_time()::text, has_table_privilege('pg_file_settings', 'SELECT')
-                  AND has_function_privilege('pg_show_all_file_settings()', 'EXECUTE')""", row -> new Version(row.getString(1), row.getString(2), row.getBoolean(3), overrides, equipment));
+                  AND has_function_privilege('pg_show_all_file_settings()', 'EXECUTE')""",
+                row -> new Version(row.getString(1), row.getString(2), row.getBoolean(3), overrides, equipment, names));
         if (now.equals(version)) {
             return defaults;
         }
@@ -110,6 +122,10 @@ final class DefaultSettings implements Fact {
             BareConnection.query(url, link, OF_SERVER).stream()
                     .filter(row -> !OVERRIDING_SOURCES.contains(row.get(1)) && !now.hides(row.getFirst()))
                     .forEach(row -> server.replace(Ascii.toLowerCase(row.getFirst()), row.getLast()));
+            if (!names.isEmpty()) {
+                BareConnection.query(url, link, NamedSettings.query(names))
+                        .forEach(row -> server.putIfAbsent(row.getFirst(), row.getLast()));
+            }
             version = now;
         } catch (IOException | SQLException e) {
             LOG.warn("The server's default settings could not be read: {}", e.toString());

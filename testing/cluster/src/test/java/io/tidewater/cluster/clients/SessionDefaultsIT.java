@@ -3,11 +3,12 @@ package io.tidewater.cluster.clients;
 import static io.tidewater.cluster.TestCluster.rows;
 import static io.tidewater.cluster.TestCluster.update;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.tidewater.cli.cluster.LocalCluster;
 import io.tidewater.cluster.TestCluster;
 import io.tidewater.testkit.Eventually;
-import io.tidewater.testkit.KnownBug;
 import io.tidewater.testkit.TestPostgres;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -59,11 +60,9 @@ class SessionDefaultsIT {
     }
 
     @Test
-    @KnownBug(
-            value = "A setting that only the server's files have reads as null, unless capture may read those",
-            failsWith = "app.closed")
     void aSettingOfFilesThatCaptureCannotReadIsNotTakenForMissing(@TempDir Path dir) throws Exception {
-        try (var postgres = TestPostgres.start(15, "app.closed = 'on'");
+        try (var postgres =
+                        TestPostgres.start(15, "app.closed = 'on'", "app.ruled = '2'", "app.asked = 'a longer one'");
                 Connection source = postgres.connect("postgres")) {
             update(
                     source,
@@ -75,6 +74,17 @@ class SessionDefaultsIT {
             try (var cluster = TestCluster.ofPostgres(dir, postgres.url("postgres"));
                     Connection live = cluster.mirror("live")) {
                 assertThat(rows(live, "TABLE closed")).as("app.closed").containsExactly("on");
+
+                update(source, """
+                        CREATE POLICY p ON t USING (id::text IS DISTINCT FROM current_setting('App.Ruled', true));
+                        CREATE FUNCTION asked() RETURNS text LANGUAGE sql AS $$ SELECT current_setting('app.asked', true) $$""");
+                cluster.awaitPostgres();
+                Eventually.until(
+                        "the names have been asked for",
+                        () -> catchThrowable(() -> rows(live, "SELECT asked()")) != null);
+                assertThatThrownBy(() -> rows(live, "SELECT asked()")).hasMessageContaining("app.asked");
+                assertThat(rows(live, "SELECT current_setting('app.ruled', true)"))
+                        .containsExactly("2");
             }
         }
     }

@@ -1,0 +1,46 @@
+package io.tidewater.postgres.facts;
+
+import io.tidewater.postgres.connection.SourceConnection;
+import io.tidewater.table.schema.SessionDefaults;
+import java.util.Set;
+
+/**
+ * No view lists the application's settings that the server's command line gives, nor those of files that capture may not read.
+ * So the server is asked for each literal in a policy, view or function that could be the name of one.
+ */
+final class NamedSettings {
+    /** Printing a stored tree would lock its tables, so its constants are read as bytes. */
+    private static final String NAMES = """
+            WITH trees(tree) AS (
+              SELECT polqual::text FROM pg_policy UNION ALL SELECT ev_action::text FROM pg_rewrite WHERE oid >= 16384
+              UNION ALL SELECT concat(prosqlbody, proargdefaults) FROM pg_proc WHERE oid >= 16384),
+            literals(name) AS (
+              SELECT (SELECT string_agg(chr(code::int), '') FROM unnest(codes[5:]) code)
+              FROM trees, string_to_table(tree, ':constvalue ') rest, string_to_array(split_part(split_part(left(rest, 1000), ' ]', 1), '[ ', 2), ' ') codes
+              WHERE strpos(tree, ' 46 ') > 0 AND CASE WHEN '46' = ANY (codes) THEN array_to_string(codes[5:], ' ') || ' ' ~ '^(([3-9]|1[01])[0-9] |12[012] )+$' END
+              UNION SELECT hit[1] FROM pg_proc, regexp_matches(prosrc, '[''$]([A-Za-z0-9_]+[.][A-Za-z0-9_.]+)(?=[''$])', 'g') hit WHERE oid >= 16384)
+            SELECT DISTINCT lower(name COLLATE "C"), '' FROM (TABLE literals OFFSET 0) found
+            WHERE name COLLATE "C" ~* '^(?!tidewater[.])[a-z_][a-z0-9_]*([.][a-z_][a-z0-9_]*)+$'""";
+
+    /** A name that the database or the mirror's role sets tells nothing of the server. Only applications' settings are unlisted. */
+    private static final String VALUES = """
+            SET search_path = pg_catalog, pg_temp;
+            SELECT name, %s FROM (
+              SELECT name, current_setting(name, true) FROM unnest('{%s}'::text[]) name
+              WHERE 'NO_SHOW_ALL' = ANY (pg_settings_get_flags(name)) AND name NOT IN (
+                SELECT lower(option_name COLLATE "C") FROM pg_db_role_setting, pg_options_to_table(setconfig)
+                WHERE setrole IN (0, (SELECT oid FROM pg_roles WHERE rolname = session_user))
+                  AND setdatabase IN (0, (SELECT oid FROM pg_database WHERE datname = current_database())))
+              OFFSET 0) found(name, setting) WHERE setting IS NOT NULL""";
+
+    private final Fact literals = new PolledFact(SessionDefaults.TOPIC, NAMES);
+
+    Set<String> names(SourceConnection link) {
+        return literals.read(link).values().keySet();
+    }
+
+    /** For a new connection. It gives those of the names that the server sets, with their values. */
+    static String query(Set<String> names) {
+        return VALUES.formatted(DefaultSettings.IF_SHORT, String.join(",", names));
+    }
+}
