@@ -58,7 +58,7 @@ final class SessionRights {
     private final Supplier<Grants> grants;
     private @Nullable Known known;
 
-    /** What each name that the session has had as its default role stood for when it was first used. */
+    /** What each name that the session has had as its default role stood for at the login, or else when it was first used. */
     private final Map<String, RoleIdentity> startingRoles = new HashMap<>();
 
     SessionRights(Users users, Client client, Environment environment, Runnable checkWanted) {
@@ -141,6 +141,12 @@ final class SessionRights {
 
     void checkLogin() {
         var _ = patiently(() -> access(Optional.empty()).map(access -> ownRights(grants.get(), access)));
+        String name = client.settings().role();
+        access(Optional.empty())
+                .flatMap(access -> access.role(name)
+                        .map(role ->
+                                new RoleIdentity(access.identity(), role.role().oid())))
+                .ifPresent(identity -> startingRoles.putIfAbsent(name, identity));
     }
 
     /**

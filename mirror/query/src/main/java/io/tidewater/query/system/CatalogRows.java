@@ -14,6 +14,7 @@ import io.tidewater.query.view.StoredView;
 import io.tidewater.scan.snapshot.Snapshot;
 import io.tidewater.table.access.Rights;
 import io.tidewater.table.schema.CatalogFacts;
+import io.tidewater.table.schema.Column;
 import io.tidewater.table.schema.Comment;
 import io.tidewater.table.schema.Generation;
 import io.tidewater.table.schema.MaterializedViews;
@@ -99,6 +100,7 @@ public final class CatalogRows {
 
     private final boolean forDump;
     private final Supplier<List<Entry>> entries = Suppliers.memoize(this::listEntries);
+    private final Supplier<Map<Long, PrivilegeRows.Partial>> partial;
     private final Supplier<TypeRows> types;
     private final Supplier<Domains> domains;
     private final Supplier<ForeignKeyRows> foreignKeys;
@@ -141,9 +143,12 @@ public final class CatalogRows {
         List<TableSchema> described = namespace.tables().stream()
                 .filter(table -> rights.allows(table, Rights.Use.QUERY) || rights.allows(table, Rights.Use.FEED))
                 .toList();
+        partial = Suppliers.memoize(
+                () -> rights.role().isEmpty() ? Map.of() : new PrivilegeRows(namespace, rights).partialRelations());
         domains = Suppliers.memoize(() -> new Domains(namespace.database(), tables, views));
         types = Suppliers.memoize(() -> new TypeRows(namespace.database(), described, views, domains.get()));
-        foreignKeys = Suppliers.memoize(() -> new ForeignKeyRows(namespace, tables, path, keyNames));
+        foreignKeys =
+                Suppliers.memoize(() -> new ForeignKeyRows(namespace, tables, this::showsColumns, path, keyNames));
         collations = Suppliers.memoize(() -> new CollationRows(namespace.collations(), described, views));
         functions = Suppliers.memoize(
                 () -> new FunctionRows(forDump ? List.of() : namespace.functions(), rights, path, sourceOids()));
@@ -425,7 +430,7 @@ public final class CatalogRows {
         for (TableSchema table : tables) {
             for (var numbered : CatalogColumn.of(table, forDump).entrySet()) {
                 CatalogColumn column = numbered.getValue();
-                if (column.generation() != null) {
+                if (column.generation() != null && isOpen(Part.TABLE.oid(table), numbered.getKey())) {
                     out.add()
                             .with("oid", oid++)
                             .with("adrelid", Part.TABLE.oid(table))
@@ -437,10 +442,10 @@ public final class CatalogRows {
     }
 
     /** These include the generated columns that are stored here, whose values a dump holds. */
-    private static void addDeclaredGenerations(TableSchema table, SystemRows out) {
+    private void addDeclaredGenerations(TableSchema table, SystemRows out) {
         for (Generation generation : Generation.of(table)) {
             List<Integer> id = List.of(generation.id());
-            if (hasColumns(table, id)) {
+            if (showsColumns(table, id)) {
                 out.add()
                         .with("relation", Part.TABLE.oid(table))
                         .with("number", generation.id())
@@ -466,8 +471,17 @@ public final class CatalogRows {
         Stream<String> ofCollations = collations.get().unrestorable().stream()
                 .map(collation -> new QualifiedName(collation.schema(), collation.name()).printed())
                 .map("dumps leave out the collation %s, since they cannot state its rules"::formatted);
+        Stream<String> ofClosed = tables.stream()
+                .filter(table ->
+                        !showsColumns(table, List.copyOf(CatalogColumn.of(table).keySet())))
+                .map(table -> new QualifiedName(table.namespace(), table.name()).printed())
+                .map("dumps leave out the columns of %s that the user may not read"::formatted);
         return Streams.concat(
-                        ofViews, ofColumns, ofCollations, foreignKeys.get().leftOutOfDumps())
+                        ofViews,
+                        ofColumns,
+                        ofClosed,
+                        ofCollations,
+                        foreignKeys.get().leftOutOfDumps())
                 .toList();
     }
 
@@ -554,7 +568,8 @@ public final class CatalogRows {
 
     private void addComments(long sourceOid, int id, List<Integer> columnIds, SystemRows out) {
         for (Comment comment : Comment.of(namespace.database(), sourceOid)) {
-            if (comment.columnId() == 0 || columnIds.contains(comment.columnId())) {
+            if (comment.columnId() == 0
+                    || (columnIds.contains(comment.columnId()) && isOpen(Part.TABLE.oid(id), comment.columnId()))) {
                 addComment("pg_class", Part.TABLE.oid(id), comment.columnId(), comment.text(), out);
             }
         }
@@ -571,7 +586,7 @@ public final class CatalogRows {
     private Stream<PrimaryKeyRows> primaryKeys() {
         return Stream.concat(
                 tables.stream()
-                        .filter(table -> !table.hasRowId())
+                        .filter(this::showsKey)
                         .map(table -> new PrimaryKeyRows(
                                 new QualifiedName(table.namespace(), table.name()),
                                 keyNames.get().of(table),
@@ -635,7 +650,7 @@ public final class CatalogRows {
         }
         entries.removeIf(entry -> namespace.isMirrored(new QualifiedName(entry.schema(), entry.name())));
         for (TableSchema table : tables) {
-            boolean keyed = !table.hasRowId();
+            boolean keyed = showsKey(table);
             String schema = table.namespace();
             entries.add(new Entry(
                     Part.TABLE.oid(table),
@@ -728,12 +743,12 @@ public final class CatalogRows {
         return (has || entry.kind() != 'r') ? has : null;
     }
 
-    /** A column that the mirror lacks shows as a dropped one. */
+    /** A column that the mirror lacks, or that the user may not read, shows as a dropped one. */
     private void addAttributes(Entry entry, SystemRows out) {
         for (int number = 1; number <= entry.lastNumber(); number++) {
             out.add().with("attrelid", entry.oid()).with("attnum", number);
             CatalogColumn column = entry.columns().get().get(number);
-            if (column == null) {
+            if (column == null || !isOpen(entry.oid(), number)) {
                 out.with("attname", "........pg.dropped.%d........".formatted(number))
                         .with("atttypid", 0)
                         .with("attnotnull", false)
@@ -764,6 +779,20 @@ public final class CatalogRows {
     private void addConstraints(SystemRows out) {
         primaryKeys().forEach(key -> key.addConstraint(out));
         foreignKeys.get().addConstraints(forDump, out);
+    }
+
+    private boolean isOpen(long relation, int column) {
+        PrivilegeRows.Partial part = partial.get().get(relation);
+        return part == null || !part.closed().containsKey(column);
+    }
+
+    private boolean showsColumns(TableSchema table, List<Integer> numbers) {
+        return hasColumns(table, numbers) && numbers.stream().allMatch(number -> isOpen(Part.TABLE.oid(table), number));
+    }
+
+    private boolean showsKey(TableSchema table) {
+        return !table.hasRowId()
+                && table.keyColumnIds().stream().allMatch(id -> isOpen(Part.TABLE.oid(table), Column.place(id)));
     }
 
     static boolean hasColumns(TableSchema table, List<Integer> ids) {

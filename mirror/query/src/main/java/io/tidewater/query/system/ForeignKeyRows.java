@@ -11,6 +11,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BiPredicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -35,9 +36,13 @@ final class ForeignKeyRows {
     private final SearchPath path;
     private final Supplier<KeyNames> keyNames;
 
-    /** A key with an end outside these tables, or on a column that is not mirrored, is left out. */
+    /** A key with an end outside these tables, or on a column that is not shown, is left out. */
     ForeignKeyRows(
-            RelationNamespace namespace, List<TableSchema> tables, SearchPath path, Supplier<KeyNames> keyNames) {
+            RelationNamespace namespace,
+            List<TableSchema> tables,
+            BiPredicate<TableSchema, List<Integer>> showsColumns,
+            SearchPath path,
+            Supplier<KeyNames> keyNames) {
         this.keyNames = keyNames;
         this.namespace = namespace;
         this.path = path;
@@ -51,8 +56,8 @@ final class ForeignKeyRows {
                         .views()
                         .table(key.target())
                         .filter(to -> ids.contains(to.id())
-                                && CatalogRows.hasColumns(from, key.columnIds())
-                                && CatalogRows.hasColumns(to, key.targetColumnIds()))
+                                && showsColumns.test(from, key.columnIds())
+                                && showsColumns.test(to, key.targetColumnIds()))
                         .ifPresent(to -> links.add(new Link(oid, from, key, to)));
             }
         }

@@ -1,6 +1,7 @@
 package io.tidewater.query.system;
 
 import com.google.common.base.Splitter;
+import com.google.common.collect.Maps;
 import com.google.common.hash.Hashing;
 import io.tidewater.dialect.Relation;
 import io.tidewater.pgsql.lexer.Quoting;
@@ -11,11 +12,13 @@ import io.tidewater.table.access.RoleRights;
 import io.tidewater.table.schema.SourceView;
 import io.tidewater.table.schema.TableSchema;
 import java.nio.charset.StandardCharsets;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** The rows behind {@code has_table_privilege} and the like, which follow from a user's {@link Rights}. */
@@ -134,7 +137,6 @@ public record PrivilegeRows(RelationNamespace namespace, Rights rights) {
     }
 
     /** Each usual spelling of the tables and views that the user may not read, as a digest that lists no name. */
-    @SuppressWarnings("deprecation") // It must match SQL's md5.
     public void addClosedNames(SearchPath path, SystemRows out) {
         Stream.concat(
                         namespace.tables().stream().map(table -> new QualifiedName(table.namespace(), table.name())),
@@ -145,8 +147,12 @@ public record PrivilegeRows(RelationNamespace namespace, Rights rights) {
                 .filter(name ->
                         namespace.rule(name.schema(), name.name()).apply(rights).isPresent())
                 .flatMap(name -> spellings(name, path))
-                .forEach(spelling ->
-                        out.add().with("digest", Hashing.md5().hashString(spelling, StandardCharsets.UTF_8)));
+                .forEach(spelling -> out.add().with("digest", digest(spelling)));
+    }
+
+    @SuppressWarnings("deprecation") // It must match SQL's md5.
+    private static String digest(String name) {
+        return Hashing.md5().hashString(name, StandardCharsets.UTF_8).toString();
     }
 
     private Stream<String> spellings(QualifiedName name, SearchPath path) {
@@ -160,42 +166,54 @@ public record PrivilegeRows(RelationNamespace namespace, Rights rights) {
 
     /** Of each table and view that the user may read only in part, how. */
     public void addPartialRelations(SystemRows out) {
-        for (TableSchema table : namespace.tables()) {
-            addIfPartial(
-                    Rights.Target.of(table),
-                    table.id(),
-                    List.copyOf(CatalogColumn.of(table).keySet()),
-                    out);
-        }
-        for (SourceView view : namespace.views().all()) {
-            addIfPartial(
-                    namespace.views().target(view, rights.access()),
-                    view.id(),
-                    IntStream.rangeClosed(1, view.heading().columns().size())
-                            .boxed()
-                            .toList(),
-                    out);
-        }
+        partialRelations().forEach((relation, partial) -> {
+            out.add()
+                    .with("relation", relation)
+                    .with("number", 0)
+                    .with("closed", !partial.isWhole)
+                    .with("filtered", partial.isFiltered);
+            partial.closed.forEach((number, name) -> out.add()
+                    .with("relation", relation)
+                    .with("number", number)
+                    .with("digest", digest(name))
+                    .with("closed", true)
+                    .with("filtered", false));
+        });
     }
 
-    /** @param columns the source's numbers of those in the catalog, in its order */
-    private void addIfPartial(Rights.Target target, int id, List<Integer> columns, SystemRows out) {
+    /**
+     * @param isWhole whether the privilege is on the relation, and not only on columns
+     * @param closed the names of the columns that the user may not read, by their numbers
+     */
+    record Partial(boolean isWhole, boolean isFiltered, Map<Integer, String> closed) {}
+
+    /** The tables and views that the user may read only in part, by their ids in the catalog. */
+    Map<Long, Partial> partialRelations() {
+        Map<Long, Partial> all = new HashMap<>();
+        for (TableSchema table : namespace.tables()) {
+            partial(Rights.Target.of(table), () -> CatalogColumn.of(table))
+                    .ifPresent(it -> all.put(CatalogRows.Part.TABLE.oid(table), it));
+        }
+        for (SourceView view : namespace.views().all()) {
+            partial(namespace.views().target(view, rights.access()), () -> CatalogColumn.of(view))
+                    .ifPresent(it -> all.put(CatalogRows.Part.TABLE.oid(view.id()), it));
+        }
+        return all;
+    }
+
+    private Optional<Partial> partial(Rights.Target target, Supplier<Map<Integer, CatalogColumn>> columns) {
         if (!rights.goesBySource(target) || !rights.allows(target, Rights.Use.QUERY)) {
-            return;
+            return Optional.empty();
         }
         RoleRights role = rights.role().orElseThrow();
         RelationAccess access = rights.ruleOf(target).orElseThrow();
-        for (int place = 0; place <= columns.size(); place++) {
-            boolean closed =
-                    place == 0 ? !role.mayReadWhole(access) : !role.mayReadColumn(access, columns.get(place - 1));
-            boolean filtered = place == 0 && role.policies(access).isPresent();
-            if (closed || filtered) {
-                out.add()
-                        .with("relation", CatalogRows.Part.TABLE.oid(id))
-                        .with("number", place == 0 ? 0 : columns.get(place - 1))
-                        .with("closed", closed)
-                        .with("filtered", filtered);
-            }
-        }
+        Map<Integer, CatalogColumn> closed = role.mayReadWhole(access)
+                ? Map.of()
+                : Maps.filterKeys(columns.get(), number -> !role.mayReadColumn(access, number));
+        return Optional.of(new Partial(
+                        role.mayReadWhole(access),
+                        role.policies(access).isPresent(),
+                        Map.copyOf(Maps.transformValues(closed, CatalogColumn::name))))
+                .filter(it -> !it.isWhole || it.isFiltered);
     }
 }

@@ -134,16 +134,7 @@ FROM
   LEFT JOIN pg_catalog.tidewater_generations g ON g.relation = a.attrelid
   AND g.number = a.attnum
 WHERE
-  c.relkind NOT IN ('i', 'c', 'm')
-  AND NOT EXISTS (
-    SELECT
-    FROM
-      pg_catalog.tidewater_partial p
-    WHERE
-      p.relation = a.attrelid
-      AND p.number = a.attnum
-      AND p.closed
-  );
+  c.relkind NOT IN ('i', 'c', 'm');
 
 CREATE VIEW information_schema.table_constraints AS
 SELECT

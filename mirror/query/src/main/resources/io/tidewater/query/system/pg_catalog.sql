@@ -558,8 +558,8 @@ CREATE FUNCTION pg_database_size(name) RETURNS int8 RETURN (
 
 CREATE FUNCTION pg_indexes_size(regclass) RETURNS int8 RETURN NULL;
 
--- What the user may read only in part. Number 0 is the relation itself.
-CREATE TABLE pg_catalog.tidewater_partial (relation oid, number int2, closed bool, filtered bool);
+-- What the user may read only in part. Number 0 is the relation itself. A column has the digest of its name.
+CREATE TABLE pg_catalog.tidewater_partial (relation oid, number int2, digest text, closed bool, filtered bool);
 
 CREATE TABLE pg_catalog.tidewater_closed_schemas (name name);
 
@@ -622,11 +622,9 @@ AND NOT EXISTS (
   SELECT
   FROM
     pg_catalog.tidewater_partial
-    JOIN pg_catalog.pg_attribute ON attrelid = relation
-    AND attnum = number
   WHERE
     relation = $1::oid
-    AND attname = $2
+    AND digest = md5($2)
     AND closed
 );
 

@@ -8,7 +8,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidewater.cluster.TestCluster;
 import io.tidewater.testkit.Eventually;
-import io.tidewater.testkit.KnownBug;
 import io.tidewater.testkit.QueryExecutor;
 import io.tidewater.testkit.TestPostgres;
 import java.io.IOException;
@@ -336,6 +335,7 @@ class SourceRolesIT {
                 CREATE POLICY n ON regions TO north USING (column1 = 1); CREATE POLICY s ON regions TO south USING (column1 = 2)""");
         var user = new MirrorUser(cluster, "porter", "--as-source");
         try (Connection taker = user.connect("live");
+                Connection idle = user.connect("live?options=-c%20role=north");
                 Connection starter = user.connect("live")) {
             update(taker, "SET ROLE north");
             assertThat(outcome(starter, "TABLE regions")).isEqualTo("[1]");
@@ -345,7 +345,7 @@ class SourceRolesIT {
             assertThat(outcome(taker, "TABLE regions")).isEqualTo("[2]");
             update(taker, "COMMIT");
 
-            for (Connection each : List.of(taker, starter)) {
+            for (Connection each : List.of(taker, starter, idle)) {
                 assertThat(outcome(each, "TABLE regions")).isEqualTo(DENIED);
                 update(each, "SET ROLE west");
                 assertThat(outcome(each, "TABLE regions")).isEqualTo("[1]");
@@ -746,16 +746,25 @@ class SourceRolesIT {
     }
 
     @Test
-    @KnownBug(value = "pg_attribute lists the columns that the role may not read, as in PostgreSQL", failsWith = "pay")
     void theCatalogNamesNoColumnThatTheRoleMayNotRead() throws SQLException {
-        change(
-                "CREATE ROLE browser LOGIN; CREATE TABLE wages (id int, pay int); GRANT SELECT (id) ON wages TO browser");
+        change("""
+                CREATE ROLE browser LOGIN;
+                CREATE TABLE wages (id int, pay int PRIMARY KEY, base_pay int REFERENCES wages, net int GENERATED ALWAYS AS (pay - 1) STORED);
+                CREATE VIEW wage_list AS TABLE wages; GRANT SELECT (id) ON wages, wage_list TO browser;
+                COMMENT ON COLUMN wages.id IS 'open'; COMMENT ON COLUMN wages.pay IS 'pay'; COMMENT ON COLUMN wage_list.pay IS 'pay'""");
         try (Connection mirror = new MirrorUser(cluster, "browser", "--as-source").connect("live")) {
+            assertThat(rows(mirror, """
+                    WITH own AS (SELECT oid FROM pg_class WHERE relname LIKE 'wage%')
+                    SELECT attname::text FROM pg_attribute WHERE attrelid IN (TABLE own) AND attnum > 0 AND NOT attisdropped
+                    UNION ALL SELECT description FROM pg_description WHERE objoid IN (TABLE own)
+                    UNION ALL SELECT pg_get_expr(adbin, adrelid) FROM pg_attrdef WHERE adrelid IN (TABLE own)
+                    UNION ALL SELECT pg_get_constraintdef(oid) FROM pg_constraint WHERE conrelid IN (TABLE own)
+                    UNION ALL SELECT column_name FROM information_schema.key_column_usage WHERE table_name = 'wages'""")).containsExactlyInAnyOrder("id", "id", "open");
             assertThat(
-                            outcome(
+                            rows(
                                     mirror,
-                                    "SELECT attname FROM pg_attribute WHERE attrelid = 'wages'::regclass AND attnum > 0 AND NOT attisdropped"))
-                    .isEqualTo("[id]");
+                                    "SELECT has_column_privilege('wages', 'id', 'SELECT'), has_column_privilege('wages', 'pay', 'SELECT')"))
+                    .containsExactly("t|f");
         }
     }
 

@@ -1,0 +1,15 @@
+# The catalog named columns that a role may not read
+
+**Found by** reading (a model), against the manual.
+
+**How it showed.** `pg_attribute`, `pg_attrdef`, `pg_description` and the keys described every column of a table of which the role had only some.
+
+**Cause.** PostgreSQL shows them too, and only `information_schema.columns` had a filter.
+
+**Fix.** Such a column shows as a dropped one, like an excluded column. `has_column_privilege` finds it by a digest of its name.
+
+**Test.** `SourceRolesIT.theCatalogNamesNoColumnThatTheRoleMayNotRead`.
+
+**Cost.** Such a role's `pg_dump` gives the columns that it may read, where PostgreSQL's fails.
+
+**Still open.** The texts of policies, views and open generated columns are shown whole. Each belongs to an object that the role may use, and tools need them.
