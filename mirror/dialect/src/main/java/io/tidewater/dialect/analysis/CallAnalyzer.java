@@ -302,6 +302,9 @@ final class CallAnalyzer {
                     default -> texts;
                 });
         expressions.analysis.effects.note(call);
+        if (name.equals("current_setting")) {
+            expressions.analysis.policies.noteSettingRead(call);
+        }
         return call;
     }
 

@@ -147,7 +147,7 @@ final class FromAnalyzer {
                 analysis.queries
                         .analyze(Parser.query(view.sql()), Scope.ofDefinition(List.of()))
                         .asInput(functions);
-            case Relation.SourceView view -> analysis.views.rows(view, source.offset());
+            case Relation.SourceView view -> analysis.policies.unread.noted(analysis.views.rows(view, source.offset()));
             case Relation.Table table -> scan(table, source, key);
         });
         analysis.closed.add(relation, rows.names().columns(), closed);

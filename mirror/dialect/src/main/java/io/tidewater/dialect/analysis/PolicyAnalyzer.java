@@ -18,8 +18,10 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Deque;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 
 /** Puts a table's policies between its scan and its readers, each behind a {@link Barrier}. */
 final class PolicyAnalyzer {
@@ -33,6 +35,7 @@ final class PolicyAnalyzer {
     /** The tables whose policies are being analyzed. */
     private final Deque<Open> open = new ArrayDeque<>();
 
+    private final Set<Expr> settingsOfHelpers = new HashSet<>();
     private boolean haveReadTables;
 
     PolicyAnalyzer(Analysis analysis) {
@@ -47,6 +50,15 @@ final class PolicyAnalyzer {
     /** Whether a policy has read a table, itself or through a view or function. */
     boolean haveReadTables() {
         return haveReadTables;
+    }
+
+    void noteSettingRead(Expr.Hosted call) {
+        boolean mayBeMissing = call.arguments().size() > 1
+                && call.arguments().get(1).constant() instanceof String given
+                && given.startsWith("t");
+        if (areOpen() && analysis.bodies.isInside() && !mayBeMissing) {
+            settingsOfHelpers.add(call);
+        }
     }
 
     /** The stored rows that the present reader may see, in the same slots. */
@@ -121,7 +133,10 @@ final class PolicyAnalyzer {
                 .forEach(policy -> (policy.permissive() ? any : all)
                         .add(analysis.readers.inPolicyOf(
                                 table, security.role(), () -> condition(table, policy, columns))));
-        all.add(any.contains(Core.TRUE) ? Core.TRUE : Core.or(any));
+        all.add(
+                any.contains(Core.TRUE)
+                        ? Core.TRUE
+                        : SkippedSettings.anyOf(analysis.functions, any, settingsOfHelpers));
         return all;
     }
 

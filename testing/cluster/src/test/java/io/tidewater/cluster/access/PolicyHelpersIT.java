@@ -22,6 +22,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -97,7 +98,9 @@ class PolicyHelpersIT {
 
         assertThat(readings.stream().filter(each -> !each.isExact() && !each.isRefused() && !each.hasAnotherError()))
                 .isEmpty();
-        assertThat(readings.stream().filter(Reading::isRefused).count()).isLessThan(readings.size() / 4);
+        List<Answer> refusals =
+                readings.stream().filter(Reading::isRefused).map(Reading::given).toList();
+        assertThat(refusals.size()).as("%s", Set.copyOf(refusals)).isLessThan(readings.size() / 4);
         assertThat(readings.stream().filter(Reading::hasAnotherError).count()).isLessThan(readings.size() / 10);
     }
 
@@ -181,7 +184,10 @@ class PolicyHelpersIT {
 
     @Test
     void aHelperInAnUnreadColumnRaisesOrIsRefused() throws SQLException {
+        update(source, "CREATE VIEW own_row AS SELECT 1 a, own_shop(); GRANT SELECT ON own_row TO alice");
         Stream<String> forms = Stream.of(
+                "PERFORM * FROM own_row",
+                "SELECT a INTO n FROM own_row",
                 "PERFORM * FROM (SELECT own_shop()) u",
                 "PERFORM * FROM (VALUES (own_shop()), (1)) u",
                 "SELECT a INTO n FROM (SELECT * FROM (SELECT 1 a, own_shop()) u) v",
@@ -224,6 +230,20 @@ class PolicyHelpersIT {
                         "@(left(current_user, 0) || 'search_path') <> 'public'",
                         head + "LANGUAGE sql AS 'SELECT current_setting(name)'"))))
                 .allMatch(Reading::isRefused);
+    }
+
+    @Test
+    void aHelperThatIsNeverCalledMissesNoSetting() throws SQLException {
+        String query = "SELECT shop FROM staff WHERE who = current_setting('app.unset')";
+        assertThat(readUnder(Stream.of(
+                                "LANGUAGE sql AS $$ %s $$",
+                                "LANGUAGE sql SECURITY DEFINER AS $$ %s::int::text $$",
+                                "LANGUAGE plpgsql AS $$ BEGIN RETURN QUERY %s; END $$")
+                        .flatMap(body -> Stream.of("me() = '1'", "current_user = 'alice'")
+                                .map(guard -> new Policy(
+                                        guard + " OR org IN (SELECT @())",
+                                        "() RETURNS SETOF int STABLE " + body.formatted(query))))))
+                .allMatch(Reading::isExact);
     }
 
     @Test
