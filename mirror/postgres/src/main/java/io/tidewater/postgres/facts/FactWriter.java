@@ -35,6 +35,7 @@ public final class FactWriter {
         routines = new WriterLists(PolledFact.routines(), SourceRoutine.NEW, published);
         domains = new WriterLists(PolledFact.domainTypes(), SourceDomain.CHANGED, published);
         facts = List.of(
+                new ExcludedAhead(published),
                 new ZoneWatch(links, published),
                 new DefaultSettings(url),
                 PolledFact.exclusions(),

@@ -29,7 +29,7 @@ public final class Exclusions {
     /** The topic that holds the {@link #lastChoice} under which every table was last described. */
     public static final String IN_FORCE = ChoiceMarks.IN_FORCE;
 
-    static final String TRANSACTION = "transaction";
+    static final String TRANSACTION = ChoiceMarks.TRANSACTION;
 
     private Exclusions() {}
 

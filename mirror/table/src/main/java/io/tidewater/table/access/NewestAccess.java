@@ -6,6 +6,7 @@ import com.google.common.cache.LoadingCache;
 import io.tidewater.base.Position;
 import io.tidewater.table.access.AccessBulletins.Bulletin;
 import io.tidewater.table.schema.Attributes;
+import io.tidewater.table.schema.ChoiceMarks;
 import io.tidewater.table.schema.TableSchema;
 import java.util.List;
 import java.util.Optional;
@@ -63,9 +64,11 @@ public final class NewestAccess {
                 .map(record -> record.about(read.database()));
     }
 
-    /** Empty unless {@code live} is past this position. */
+    /** Empty unless {@code live} is past this position, or a new choice of tables and columns is. */
     public Optional<PresentTables> tablesAfter(Position read) {
-        return live.get().filter(known -> known.at.position.isAfter(read)).map(this::index);
+        return live.get()
+                .filter(known -> known.at.position.isAfter(read) || ChoiceMarks.isAhead(known.at.database))
+                .map(this::index);
     }
 
     @SuppressWarnings("ReferenceEquality") // Each is one object until it changes.

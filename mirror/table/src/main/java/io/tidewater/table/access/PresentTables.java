@@ -35,7 +35,19 @@ public final class PresentTables {
      * @param then the database's attributes at the table's position
      */
     public Optional<String> leftOut(TableSchema table, Attributes then, IntPredicate usesColumn) {
-        return lacking(table, then, usesColumn, () -> ChoiceMarks.mayHaveExcluded(then, database));
+        return lacking(table, then, usesColumn, () -> ChoiceMarks.mayHaveExcluded(then, database))
+                .or(() -> ChoiceMarks.isAhead(database)
+                        ? SourceView.oidOf(table).flatMap(oid -> excludedAhead(table, oid, usesColumn))
+                        : Optional.empty());
+    }
+
+    private Optional<String> excludedAhead(TableSchema table, long oid, IntPredicate usesColumn) {
+        return ChoiceMarks.excludesAhead(database, oid, 0)
+                ? Optional.of(nameOf(table))
+                : firstUsed(
+                        table,
+                        usesColumn,
+                        column -> ChoiceMarks.excludesAhead(database, oid, Column.place(column.id())));
     }
 
     /** The same, also if it has been dropped. */
@@ -53,7 +65,7 @@ public final class PresentTables {
         boolean byNumbers = SourceAccess.identityIn(then).equals(SourceAccess.identityIn(database));
         TableSchema now = same != null || byNumbers ? same : byName.get(List.of(table.namespace(), table.name()));
         if (now == null) {
-            return Optional.of("table \"%s\"".formatted(table.name()))
+            return Optional.of(nameOf(table))
                     .filter(_ -> countsDropped.getAsBoolean() || (byNumbers && isAtSource(table)));
         }
         Predicate<Column> isKept = column -> now.columns().stream()
@@ -65,9 +77,17 @@ public final class PresentTables {
                 .anyMatch(it -> byNumbers
                         ? it.id() == Column.place(column.id())
                         : it.name().equals(column.name()));
+        return firstUsed(table, usesColumn, countsDropped.getAsBoolean() ? isKept.negate() : isExcluded);
+    }
+
+    private static String nameOf(TableSchema table) {
+        return "table \"%s\"".formatted(table.name());
+    }
+
+    private static Optional<String> firstUsed(TableSchema table, IntPredicate usesColumn, Predicate<Column> test) {
         return table.sourceColumns().stream()
                 .filter(column -> usesColumn.test(column.id()))
-                .filter(countsDropped.getAsBoolean() ? isKept.negate() : isExcluded)
+                .filter(test)
                 .findFirst()
                 .map(column -> "column \"%s\" of table \"%s\"".formatted(column.name(), table.name()));
     }

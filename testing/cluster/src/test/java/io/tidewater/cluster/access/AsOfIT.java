@@ -15,6 +15,7 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.MethodOrderer;
@@ -45,6 +46,7 @@ class AsOfIT {
                 CREATE TABLE notes (id int PRIMARY KEY, secret text); INSERT INTO notes VALUES (1, 'a'), (2, 'b');
                 CREATE TABLE doors (id int PRIMARY KEY, pin text, code text); INSERT INTO doors VALUES (1, '1234');
                 CREATE TABLE keys (id int PRIMARY KEY); CREATE TABLE cards (id int PRIMARY KEY);
+                CREATE TABLE safes AS SELECT 1 AS id, 2 AS pin; CREATE TABLE vaults AS TABLE safes;
                 CREATE ROLE bob LOGIN;
                 CREATE TABLE files (id int PRIMARY KEY); INSERT INTO files VALUES (1), (2);
                 CREATE TABLE members (id int PRIMARY KEY);
@@ -315,6 +317,32 @@ class AsOfIT {
             update(source, "ALTER TABLE doors DROP pin2; DROP TABLE keys2");
             cluster.awaitPostgres();
             assertLeftOut(live, "TABLE cards", "SELECT code FROM doors");
+        }
+    }
+
+    @Test
+    @Order(Integer.MAX_VALUE - 1)
+    void noOpenTransactionKeepsANewlyExcludedValueReadable() throws SQLException {
+        cluster.awaitPostgres();
+        try (Connection holder = postgres.connect("postgres");
+                Connection live = cluster.mirror("live")) {
+            update(holder, "BEGIN; ALTER TABLE safes ADD n int; LOCK vaults");
+            var up = CompletableFuture.supplyAsync(() -> cluster.run(
+                    "up",
+                    "--set",
+                    "source.exclude_columns=doors.pin*,safes.pin",
+                    "--set",
+                    "source.exclude_tables=keys*,vaults"));
+            try {
+                for (String query : List.of("TABLE vaults", "SELECT pin FROM safes")) {
+                    Eventually.until(query + " is refused", () -> catchThrowable(() -> rows(live, query)) != null);
+                }
+                assertThat(rows(live, "SELECT id FROM safes")).containsExactly("1");
+            } finally {
+                update(holder, "ROLLBACK");
+                up.join().succeeded();
+            }
+            assertThat(rows(live, "TABLE safes")).containsExactly("1");
         }
     }
 
