@@ -12,4 +12,4 @@
 
 **Cost.** By default, a block in use is fetched again every four to eight days.
 
-**What stays.** Apply's keys and capture's rows on disk.
+[Capture's disk](captures-disk-kept-deleted-rows.md) had the same fault.

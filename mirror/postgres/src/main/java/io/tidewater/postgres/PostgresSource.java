@@ -159,8 +159,10 @@ final class PostgresSource implements ChangeSource, AutoCloseable {
                 OmittedValues.likelyTables(lease.link(), start.recovery().isEmpty()));
         lease.offerWhile(store::isLost);
         var recent = new RecentValues(
+                context.environment(),
                 context.self().dataDir().resolve("recent-rows"),
                 context.get(Settings.SOURCE_ROW_CACHE).orElse(DEFAULT_ROW_CACHE_BYTES),
+                context.get(Settings.TABLES_PURGE_WITHIN),
                 () -> publishedPosition);
         resumed = new Resumed(
                 start,

@@ -1,13 +1,17 @@
 package io.tidewater.capture.disk;
 
+import io.tidewater.base.Environment;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Optional;
+import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 
 /**
- * The newest value of each key, on capture's disk. It is written in generations, and drops the oldest when it is full,
+ * The newest value of each key, on capture's disk. It is written in generations, and drops the oldest when it is full or old,
  * but never one with a write that is not yet published. So a key that it lacks has had no write since {@link
  * #completeAfter}. Not thread-safe.
  */
@@ -17,17 +21,21 @@ public final class RecentValues implements AutoCloseable {
 
     private static final class Generation {
         final LocalStore store;
+        final long startNanos;
         long bytes;
 
         /** Of the commit that its last write belongs to, once that is known. */
         long lastPosition = Long.MAX_VALUE;
 
-        Generation(LocalStore store) {
+        Generation(LocalStore store, long startNanos) {
+            this.startNanos = startNanos;
             this.store = store;
         }
     }
 
+    private final Environment environment;
     private final Path folder;
+    private final long generationNanos;
     private final long generationBytes;
     private final LongSupplier published;
 
@@ -35,21 +43,29 @@ public final class RecentValues implements AutoCloseable {
     private final Deque<Generation> generations = new ArrayDeque<>();
 
     private long created;
+    private boolean isSwept;
     private long completeAfter;
 
-    /** @param published the position of the last published commit */
-    public RecentValues(Path folder, long capacityBytes, LongSupplier published) {
+    /**
+     * @param purgeWithin no value stays for more than half of this
+     * @param published the position of the last published commit
+     */
+    public RecentValues(
+            Environment environment, Path folder, long capacityBytes, Duration purgeWithin, LongSupplier published) {
+        this.environment = environment;
+        this.generationNanos = TimeUnit.NANOSECONDS.convert(purgeWithin) / (2 * GENERATIONS);
         this.folder = folder;
         this.generationBytes = capacityBytes / GENERATIONS;
         this.published = published;
     }
 
     public void put(byte[] key, byte[] value) {
-        if (generations.isEmpty() || generations.getFirst().bytes >= generationBytes) {
-            if (created == 0) {
-                LocalStore.deleteLeftovers(folder);
-            }
-            generations.addFirst(new Generation(LocalStore.temporary(folder.resolve(Long.toString(created++)))));
+        if (generations.isEmpty()
+                || generations.getFirst().bytes >= generationBytes
+                || ageOf(generations.getFirst()) >= generationNanos) {
+            sweepOnce();
+            generations.addFirst(new Generation(
+                    LocalStore.temporary(folder.resolve(Long.toString(created++))), environment.nanoTime()));
         }
         Generation newest = generations.getFirst();
         newest.bytes += key.length + value.length + ENTRY_OVERHEAD_BYTES;
@@ -76,11 +92,25 @@ public final class RecentValues implements AutoCloseable {
         for (Generation generation : generations) {
             generation.lastPosition = Math.min(generation.lastPosition, position);
         }
-        while (generations.size() > GENERATIONS && generations.getLast().lastPosition <= published.getAsLong()) {
+        sweepOnce();
+        while (!generations.isEmpty()
+                && (generations.size() > GENERATIONS || ageOf(generations.getLast()) >= GENERATIONS * generationNanos)
+                && generations.getLast().lastPosition <= published.getAsLong()) {
             Generation oldest = generations.removeLast();
             completeAfter = oldest.lastPosition;
             oldest.store.close();
         }
+    }
+
+    private long ageOf(Generation generation) {
+        return environment.nanoTime() - generation.startNanos;
+    }
+
+    private void sweepOnce() {
+        if (!isSwept && Files.exists(folder)) {
+            LocalStore.deleteLeftovers(folder);
+        }
+        isSwept = true;
     }
 
     /** A published position. */
