@@ -24,9 +24,7 @@ record ScanSql(Relation.Table table) {
     static String of(Translation translation, Binding binding, int index, Form form) {
         ScanPlan scan = translation.scans().get(index);
         String outputs = scan.outputs().stream()
-                // DuckDB hands a join's bounds to one of its own tables even across a limit, but not across a call.
-                .map(output -> (form == Form.OPEN ? ", f%d AS %s" : ", greatest(f%d) AS %s")
-                        .formatted(output.column().id(), output.name()))
+                .map(output -> ", f" + output.column().id() + " AS " + output.name())
                 .collect(Collectors.joining());
         String partners = scan.semiJoins().stream()
                 .filter(_ -> form != Form.CLOSED_AND_WIDE)

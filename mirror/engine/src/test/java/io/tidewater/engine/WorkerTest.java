@@ -35,6 +35,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -169,6 +170,17 @@ class WorkerTest {
                 .hasSize(3);
 
         assertThat(figure("quick_queries_in_worker_total")).isEqualTo(before + 1);
+    }
+
+    @Test
+    void noBoundOfAJoinReachesAScanBelowALimit() {
+        var numbers = new Batch(3, List.of(new LongVector(new long[] {1, 2, 3}, null), BytesVector.of("a", "b", "c")));
+        String sql =
+                "SELECT s FROM (SELECT * FROM tidewater_scan(0) %s) JOIN (SELECT range AS n FROM range(2, 3)) USING (n)";
+
+        assertThat(Stream.of("OFFSET 1", "LIMIT 5000 OFFSET 1", "ORDER BY n LIMIT 5000 OFFSET 1"))
+                .allSatisfy(cut -> assertThat(rows(sql.formatted(cut), new Rows(List.of(numbers), 9000)))
+                        .containsExactly("b"));
     }
 
     @Test
