@@ -19,6 +19,7 @@ import io.tidewater.table.schema.SourceView;
 import io.tidewater.table.schema.TableSchema;
 import io.tidewater.testkit.Eventually;
 import io.tidewater.testkit.FaultyStore;
+import io.tidewater.testkit.KnownBug;
 import io.tidewater.testkit.Slow;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -170,6 +171,17 @@ class AccessRecordTest extends OnEachVersion {
         assertThat(record().role("off_left").orElseThrow().role().isLockedOut()).isTrue();
         assertThat(record().role("off_group").orElseThrow().role().isLockedOut())
                 .isFalse();
+    }
+
+    @Test
+    @KnownBug(value = "A disabled role without a password has the catalog entry of a group", failsWith = "locked out")
+    void norIsOneWithoutAPassword() {
+        rig.sql("CREATE ROLE off_peer LOGIN; ALTER ROLE off_peer NOLOGIN");
+        rig.start();
+
+        assertThat(record().role("off_peer").orElseThrow().role().isLockedOut())
+                .as("locked out")
+                .isTrue();
     }
 
     @Test

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.base.Environment;
 import io.tidewater.objects.ObjectInfo;
+import io.tidewater.testkit.KnownBug;
 import io.tidewater.testkit.MemoryStore;
 import java.util.List;
 import java.util.Set;
@@ -61,6 +62,16 @@ class AccessStoreTest {
         assertThat(open().refresh().users()).map(User::name).containsExactly("ana");
         open().update(list -> list.without("ana"));
         assertThat(running.refresh().users()).isEmpty();
+    }
+
+    @Test
+    @KnownBug(value = "Losing both objects of the newest change undoes it", failsWith = "ben")
+    void twoLostObjectsBringNoUserBack() {
+        open().update(list -> list.with(user("ben")));
+        open().update(list -> list.without("ben"));
+        store.list("access/", "access/000000000002", 10).forEach(object -> store.delete(object.key()));
+
+        assertThat(open().refresh().users()).isEmpty();
     }
 
     @Test

@@ -6,6 +6,7 @@ import static io.tidewater.testkit.tenants.TenantQueries.essence;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.cluster.TestCluster;
+import io.tidewater.testkit.KnownBug;
 import io.tidewater.testkit.QueryExecutor;
 import io.tidewater.testkit.TestPostgres;
 import io.tidewater.testkit.corpus.Answer;
@@ -243,6 +244,15 @@ class PolicyHelpersIT {
                                 .map(guard -> new Policy(
                                         guard + " OR org IN (SELECT @())",
                                         "() RETURNS SETOF int STABLE " + body.formatted(query))))))
+                .allMatch(Reading::isExact);
+    }
+
+    @Test
+    @KnownBug(value = "A setting is read before any test that needs rows", failsWith = "app.unset")
+    void norDoesOneBehindATestThatReadsRows() throws SQLException {
+        assertThat(readUnder(Stream.of(new Policy(
+                        "EXISTS (SELECT FROM staff) OR org IN (SELECT @())",
+                        "() RETURNS SETOF int LANGUAGE sql AS $$ SELECT current_setting('app.unset')::int $$"))))
                 .allMatch(Reading::isExact);
     }
 
