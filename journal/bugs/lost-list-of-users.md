@@ -10,6 +10,6 @@
 
 **Test.** `AccessStoreTest.noLostObjectHidesAUserOrBringsOneBack`, for each object in turn. It fails without the fix.
 
-**Cost.** A listing in place of a GET, each second and at each login, and a second PUT for each change. The last change by an earlier release has no twin, and losing both objects still undoes a change.
+**Cost.** A listing in place of a GET, each second and at each login, and a second PUT for each change. The last change by an earlier release has no twin, and losing both objects still undoes a change, as `AccessStoreTest.twoLostObjectsBringNoUserBack` shows. The bucket then looks as it did before that change.
 
 **Tried to break it.** On users that 0.3.0 had stored, with the query nodes upgraded, seven commands added users at once, and then eight removed or added them. None was lost, and of three that added one name, one won. With either twin deleted, also under paused nodes, each revocation held.
