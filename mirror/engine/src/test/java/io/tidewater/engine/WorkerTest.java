@@ -35,7 +35,6 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -175,12 +174,12 @@ class WorkerTest {
     @Test
     void noBoundOfAJoinReachesAScanBelowALimit() {
         var numbers = new Batch(3, List.of(new LongVector(new long[] {1, 2, 3}, null), BytesVector.of("a", "b", "c")));
-        String sql =
-                "SELECT s FROM (SELECT * FROM tidewater_scan(0) %s) JOIN (SELECT range AS n FROM range(2, 3)) USING (n)";
+        String join = ") JOIN (SELECT range AS n FROM range(2, 3)) USING (n)";
 
-        assertThat(Stream.of("OFFSET 1", "LIMIT 5000 OFFSET 1", "ORDER BY n LIMIT 5000 OFFSET 1"))
-                .allSatisfy(cut -> assertThat(rows(sql.formatted(cut), new Rows(List.of(numbers), 9000)))
-                        .containsExactly("b"));
+        for (String cut : List.of("OFFSET 1", "LIMIT 5000 OFFSET 1", "ORDER BY n LIMIT 5000 OFFSET 1")) {
+            String sql = "SELECT s FROM (SELECT * FROM tidewater_scan(0) " + cut + join;
+            assertThat(rows(sql, new Rows(List.of(numbers), 9000))).containsExactly("b");
+        }
     }
 
     @Test

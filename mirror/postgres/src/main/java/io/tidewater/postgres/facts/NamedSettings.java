@@ -22,25 +22,25 @@ final class NamedSettings {
             SELECT DISTINCT lower(name COLLATE "C"), '' FROM (TABLE literals OFFSET 0) found
             WHERE name COLLATE "C" ~* '^(?!tidewater[.])[a-z_][a-z0-9_]*([.][a-z_][a-z0-9_]*)+$'""";
 
-    /** A name that the database or the mirror's role sets tells nothing of the server. Only applications' settings are unlisted. */
-    private static final String VALUES = """
-            SET search_path = pg_catalog, pg_temp;
-            SELECT name, %s FROM (
-              SELECT name, current_setting(name, true) FROM unnest('{%s}'::text[]) name
-              WHERE 'NO_SHOW_ALL' = ANY (pg_settings_get_flags(name)) AND name NOT IN (
-                SELECT lower(option_name COLLATE "C") FROM pg_db_role_setting, pg_options_to_table(setconfig)
-                WHERE setrole IN (0, (SELECT oid FROM pg_roles WHERE rolname = session_user))
-                  AND setdatabase IN (0, (SELECT oid FROM pg_database WHERE datname = current_database())))
-              OFFSET 0) found(name, setting) WHERE setting IS NOT NULL""";
-
     private final Fact literals = new PolledFact(SessionDefaults.TOPIC, NAMES);
 
     Set<String> names(SourceConnection link) {
         return literals.read(link).values().keySet();
     }
 
-    /** For a new connection. It gives those of the names that the server sets, with their values. */
+    /**
+     * For a new connection. It gives those of the names that the server sets, with their values.
+     * A name that the database or the mirror's role sets tells nothing of the server. Only applications' settings are unlisted.
+     */
     static String query(Set<String> names) {
-        return VALUES.formatted(DefaultSettings.IF_SHORT, String.join(",", names));
+        return """
+                SET search_path = pg_catalog, pg_temp;
+                SELECT name, %s FROM (
+                  SELECT name, current_setting(name, true) FROM unnest('{%s}'::text[]) name
+                  WHERE 'NO_SHOW_ALL' = ANY (pg_settings_get_flags(name)) AND name NOT IN (
+                    SELECT lower(option_name COLLATE "C") FROM pg_db_role_setting, pg_options_to_table(setconfig)
+                    WHERE setrole IN (0, (SELECT oid FROM pg_roles WHERE rolname = session_user))
+                      AND setdatabase IN (0, (SELECT oid FROM pg_database WHERE datname = current_database())))
+                  OFFSET 0) found(name, setting) WHERE setting IS NOT NULL""".formatted(DefaultSettings.IF_SHORT, String.join(",", names));
     }
 }
