@@ -1,6 +1,7 @@
 package io.tidewater.engine;
 
 import io.tidewater.base.Environment;
+import io.tidewater.base.MemoryAccount;
 import io.tidewater.scan.Cancellation;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
@@ -96,6 +97,11 @@ public final class RunningQuery implements Cancellation {
     private @Nullable Turns turns;
     private @Nullable Runnable interrupt;
 
+    /** What its scans hold in this turn, and the most that they have. Between turns, a result counts that itself. */
+    private long scanBytes;
+
+    private long chargedBytes;
+
     public RunningQuery(String user, Cancellation client) {
         this(Tenant.of(user), client);
     }
@@ -160,6 +166,27 @@ public final class RunningQuery implements Cancellation {
         if (trialOver) {
             throw new TrialOver();
         }
+    }
+
+    /** Without room to spare, a query that can start again moves on towards the heavy lane, where few run at once. */
+    @Override
+    public synchronized void hold(long moreBytes) {
+        if (place == null) {
+            return;
+        }
+        long wanted = Math.max(0, scanBytes + moreBytes);
+        if (wanted > chargedBytes) {
+            if (turns != null || (trial != null && !stage.isInHeavyLane())) {
+                if (!MemoryAccount.CLIENTS.trySpare(wanted - chargedBytes)) {
+                    trialOver = true;
+                    throw new TrialOver();
+                }
+            } else if (!MemoryAccount.CLIENTS.tryTake(wanted - chargedBytes)) {
+                throw Failures.outOfHeap();
+            }
+            chargedBytes = wanted;
+        }
+        scanBytes = wanted;
     }
 
     /**
@@ -401,6 +428,9 @@ public final class RunningQuery implements Cancellation {
         if (place != null) {
             place.leave(tenant);
         }
+        MemoryAccount.CLIENTS.giveBack(chargedBytes);
+        chargedBytes = 0;
+        scanBytes = 0;
         place = null;
         turns = null;
         trial = null;

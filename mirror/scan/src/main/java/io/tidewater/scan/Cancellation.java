@@ -18,6 +18,9 @@ public interface Cancellation {
         return 0;
     }
 
+    /** Says that the work holds so much more heap in large decoded columns, or less. It throws if there is no room. */
+    default void hold(long moreBytes) {}
+
     /** With one more reason to stop. */
     default Cancellation and(Cancellation other) {
         Cancellation first = this;
@@ -36,6 +39,11 @@ public interface Cancellation {
             @Override
             public int freeThreads() {
                 return first.freeThreads();
+            }
+
+            @Override
+            public void hold(long moreBytes) {
+                first.hold(moreBytes);
             }
         };
     }

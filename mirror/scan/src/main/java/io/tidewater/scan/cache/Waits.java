@@ -51,6 +51,21 @@ public final class Waits {
         }
     }
 
+    /** Runs a load that takes so much heap, if its query has room for that. */
+    public static <T> T holding(long bytes, Supplier<T> load) {
+        Cancellation query = WAITER.isBound() ? WAITER.get().cancellation : Cancellation.NONE;
+        try {
+            query.hold(bytes);
+        } catch (RuntimeException e) {
+            throw new Abandoned(e);
+        }
+        try {
+            return load.get();
+        } finally {
+            query.hold(-bytes);
+        }
+    }
+
     /** Makes a request to the store, on another thread if this one may have to stop waiting for it. */
     public static <T> T forStore(Supplier<T> request) {
         if (!WAITER.isBound()) {

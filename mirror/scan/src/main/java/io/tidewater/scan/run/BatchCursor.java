@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 /** Cuts hits into batches. Only here are the output columns read, and only for the rows that survived. */
 final class BatchCursor implements Scan.Cursor {
     private static final int MAX_HITS_AHEAD = 16;
-    private static final int LARGE_BYTES = 1 << 20;
+    private static final int LARGE_BYTES = 2 << 20;
 
     /** @param group absent if the hit has a copy of its rows */
     private record Found(@Nullable Group group, Hit hit) {}
@@ -102,6 +102,10 @@ final class BatchCursor implements Scan.Cursor {
 
     private boolean advance() {
         columns.clear();
+        if (columnBytes >= LARGE_BYTES) {
+            reading.hold(-columnBytes);
+        }
+        columnBytes = 0;
         if (current != null) {
             current.finish();
             current = null;
@@ -137,9 +141,11 @@ final class BatchCursor implements Scan.Cursor {
 
     /** Its reader holds a batch, which may be a copy of all that. */
     private void noteHeld() {
-        columnBytes = 0;
         for (DecodedColumn column : columns) {
             columnBytes += column.retainedBytes();
+        }
+        if (columnBytes >= LARGE_BYTES) {
+            reading.hold(columnBytes);
         }
         long now = 2 * columnBytes;
         for (Found found : ahead) {

@@ -69,6 +69,11 @@ public final class Reading implements Cancellation {
         return cancellation.freeThreads();
     }
 
+    @Override
+    public void hold(long moreBytes) {
+        cancellation.hold(moreBytes);
+    }
+
     /** Runs a task on as many threads as so many rows are worth, and returns what each gave. They share the work themselves. */
     <T> List<T> inThreads(long rows, Supplier<T> task) {
         int threads = Math.max(

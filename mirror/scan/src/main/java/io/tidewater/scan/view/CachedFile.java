@@ -33,6 +33,7 @@ public final class CachedFile {
     }
 
     private static final int BYTES_PER_GROUP = 512;
+    private static final int LARGE_GROUP_BYTES = 8 << 20;
     private static final int MAX_RANGE_BYTES = 4 << 20;
 
     /** Where the other columns lie between a column's chunks, fetching them too is the lesser evil. */
@@ -68,6 +69,11 @@ public final class CachedFile {
 
     public DataFile description() {
         return description;
+    }
+
+    /** Whether one column of a row group may be worth counting before it is decoded. */
+    boolean hasLargeGroups() {
+        return description.groupBytes() >= LARGE_GROUP_BYTES;
     }
 
     public FileBytes bytes() {

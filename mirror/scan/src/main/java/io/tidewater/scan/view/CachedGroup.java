@@ -4,6 +4,7 @@ import com.google.common.collect.ObjectArrays;
 import com.google.common.primitives.Longs;
 import io.tidewater.scan.cache.BoundedCache.Slot;
 import io.tidewater.scan.cache.BoundedCache.Weighed;
+import io.tidewater.scan.cache.Waits;
 import io.tidewater.scan.column.DecodedColumn;
 import io.tidewater.scan.column.EqualityIndex;
 import io.tidewater.table.key.KeyEncoding;
@@ -178,7 +179,10 @@ final class CachedGroup {
     }
 
     private ColumnVector read(Column column, Scratch numbers, Scratch strings) {
-        ColumnVector vector = file.decode(source -> layout.read(source, column, numbers, strings));
+        ColumnVector vector = file.decode(source -> column.type().isLong() || !file.hasLargeGroups()
+                ? layout.read(source, column, numbers, strings)
+                : Waits.holding(
+                        layout.decodedBytes(source, column), () -> layout.read(source, column, numbers, strings)));
         boolean showsDefault = layout.chunk(column.id()) == null
                 && column.initialDefault().isPresent()
                 && ChangeColumns.ALL.stream().noneMatch(change -> change.id() == column.id());
