@@ -1,5 +1,8 @@
 package io.tidewater.engine;
 
+import io.tidewater.pgsql.SqlState;
+import io.tidewater.pgsql.PgException;
+import java.util.function.Supplier;
 import io.tidewater.engine.duckdb.DuckChunk;
 import io.tidewater.engine.duckdb.DuckException;
 import io.tidewater.engine.duckdb.DuckResult;
@@ -21,13 +24,15 @@ final class LaneRun implements Outcome.Streaming {
 
     private static final int READ_AHEAD_BYTES = 2 << 20;
     private static final long BATCH_BYTES = 1 << 20;
+private static final int MOST_RERUNS = 32;
 
     private final Lane lane;
     private final RunningQuery query;
     private final PlanCache plans;
-    private final DuckResult result;
+    private final Supplier<DuckResult> execution;
     private final Deque<Batch> ahead = new ArrayDeque<>();
-    private @Nullable DuckChunk chunk;
+    private DuckResult result;
+private @Nullable DuckChunk chunk;
     private int consumed;
     private long bytesAhead;
 
@@ -36,8 +41,8 @@ final class LaneRun implements Outcome.Streaming {
         this.query = query;
         plans = lane.borrow();
         query.useInterrupt(plans.connection()::interrupt);
-        try {
-            result = plans.execute(call, sources, query::interruptIfUnwanted);
+        execution = () -> plans.execute(call, sources, query::interruptIfUnwanted);
+try { result = execution.get();
         } catch (RuntimeException e) {
             giveBack();
             throw e;
@@ -108,7 +113,7 @@ final class LaneRun implements Outcome.Streaming {
     private @Nullable Batch fetch() {
         while (chunk == null || consumed == chunk.rows()) {
             consumed = 0;
-            chunk = result.next();
+            chunk = nextChunk();
             if (chunk == null) {
                 return null;
             }
@@ -123,7 +128,28 @@ final class LaneRun implements Outcome.Streaming {
         return batch;
     }
 
-    private int batchEnd(DuckChunk rows) {
+    private @Nullable DuckChunk nextChunk() {
+ try { return result.next(); } catch (DuckException e) { throw cause(e); } }
+
+/** If DuckDB has lost the error, the query runs again to meet it, and its rows are dropped. */
+private RuntimeException cause(DuckException reported) {
+ DuckException failure = reported;
+ for (int reruns = 0; plans.connection().hidesItsCause(failure); reruns++) {
+  failure = reruns < MOST_RERUNS ? failAgain() : null;
+  if (failure == null) { return new PgException(SqlState.INTERNAL_ERROR, "the query failed, and the engine did not say why").withHint("Run it again."); }
+ }
+ return failure; }
+
+private @Nullable DuckException failAgain() {
+ result.close();
+ query.check();
+ result = execution.get();
+ try {
+  while (result.next() != null) { query.check(); }
+  return null;
+ } catch (DuckException e) { return e; } }
+
+private int batchEnd(DuckChunk rows) {
         int end = consumed;
         for (long bytes = 0; end < rows.rows() && bytes < BATCH_BYTES; end++) {
             for (int i = 0; i < rows.columnCount(); i++) {

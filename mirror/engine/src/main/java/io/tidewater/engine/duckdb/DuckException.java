@@ -15,7 +15,9 @@ public final class DuckException extends RuntimeException {
         return message;
     }
 
-    /** Whether the query ran out of memory, or of room to spill to. */
+    boolean isInterrupt() { return message.startsWith("INTERRUPT Error"); }
+
+/** Whether the query ran out of memory, or of room to spill to. */
     public boolean isOutOfMemory() {
         return message.startsWith("Out of Memory Error")
                 || message.startsWith("Invalid Input Error: Out of Memory Error");
