@@ -8,6 +8,4 @@
 
 **Fix.** The zeros are appended instead. The protocol's server runs each statement and each piece of `COPY` as `Work`, also at the built-in source. Arrays charge each element, and a value that grows as it is decoded stays charged.
 
-**Cost.** At the built-in source, reading one `jsonb` value may now take at most 30% of the heap, at 64 bytes for each of its parts.
-
 **Test.** `SessionLimitsTest.aParameterIsCountedAsItsExponentsAreWrittenOut`.

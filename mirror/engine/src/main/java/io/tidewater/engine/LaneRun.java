@@ -1,20 +1,20 @@
 package io.tidewater.engine;
 
-import io.tidewater.pgsql.SqlState;
-import io.tidewater.pgsql.PgException;
-import java.util.function.Supplier;
 import io.tidewater.engine.duckdb.DuckChunk;
 import io.tidewater.engine.duckdb.DuckException;
 import io.tidewater.engine.duckdb.DuckResult;
 import io.tidewater.engine.duckdb.DuckType;
 import io.tidewater.engine.duckdb.DuckVector;
 import io.tidewater.engine.duckdb.RowSource;
+import io.tidewater.pgsql.PgException;
+import io.tidewater.pgsql.SqlState;
 import io.tidewater.scan.Batch;
 import io.tidewater.table.vector.ColumnVector;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A query on one of a lane's connections. It copies the result to the heap about a megabyte at a time. */
@@ -24,7 +24,7 @@ final class LaneRun implements Outcome.Streaming {
 
     private static final int READ_AHEAD_BYTES = 2 << 20;
     private static final long BATCH_BYTES = 1 << 20;
-private static final int MOST_RERUNS = 32;
+    private static final int MOST_RERUNS = 32;
 
     private final Lane lane;
     private final RunningQuery query;
@@ -32,7 +32,7 @@ private static final int MOST_RERUNS = 32;
     private final Supplier<DuckResult> execution;
     private final Deque<Batch> ahead = new ArrayDeque<>();
     private DuckResult result;
-private @Nullable DuckChunk chunk;
+    private @Nullable DuckChunk chunk;
     private int consumed;
     private long bytesAhead;
 
@@ -42,7 +42,8 @@ private @Nullable DuckChunk chunk;
         plans = lane.borrow();
         query.useInterrupt(plans.connection()::interrupt);
         execution = () -> plans.execute(call, sources, query::interruptIfUnwanted);
-try { result = execution.get();
+        try {
+            result = execution.get();
         } catch (RuntimeException e) {
             giveBack();
             throw e;
@@ -129,27 +130,41 @@ try { result = execution.get();
     }
 
     private @Nullable DuckChunk nextChunk() {
- try { return result.next(); } catch (DuckException e) { throw cause(e); } }
+        try {
+            return result.next();
+        } catch (DuckException e) {
+            throw cause(e);
+        }
+    }
 
-/** If DuckDB has lost the error, the query runs again to meet it, and its rows are dropped. */
-private RuntimeException cause(DuckException reported) {
- DuckException failure = reported;
- for (int reruns = 0; plans.connection().hidesItsCause(failure); reruns++) {
-  failure = reruns < MOST_RERUNS ? failAgain() : null;
-  if (failure == null) { return new PgException(SqlState.INTERNAL_ERROR, "the query failed, and the engine did not say why").withHint("Run it again."); }
- }
- return failure; }
+    /** If DuckDB has lost the error, the query runs again to meet it, and its rows are dropped. */
+    private RuntimeException cause(DuckException reported) {
+        DuckException failure = reported;
+        for (int reruns = 0; plans.connection().hidesItsCause(failure); reruns++) {
+            failure = reruns < MOST_RERUNS ? failAgain() : null;
+            if (failure == null) {
+                return new PgException(SqlState.INTERNAL_ERROR, "the query failed, and the engine did not say why")
+                        .withHint("Run it again.");
+            }
+        }
+        return failure;
+    }
 
-private @Nullable DuckException failAgain() {
- result.close();
- query.check();
- result = execution.get();
- try {
-  while (result.next() != null) { query.check(); }
-  return null;
- } catch (DuckException e) { return e; } }
+    private @Nullable DuckException failAgain() {
+        result.close();
+        query.check();
+        result = execution.get();
+        try {
+            while (result.next() != null) {
+                query.check();
+            }
+            return null;
+        } catch (DuckException e) {
+            return e;
+        }
+    }
 
-private int batchEnd(DuckChunk rows) {
+    private int batchEnd(DuckChunk rows) {
         int end = consumed;
         for (long bytes = 0; end < rows.rows() && bytes < BATCH_BYTES; end++) {
             for (int i = 0; i < rows.columnCount(); i++) {

@@ -318,6 +318,23 @@ class MirrorFollowerTest {
     }
 
     @Test
+    @KnownBug(value = "Only apply shortens the list of batches that a query node holds", failsWith = "without apply")
+    void liveStaysFreshHoweverLongApplyIsDown() {
+        var small = new MirrorFollower(
+                environment,
+                store,
+                written.id,
+                new FollowerOptions(1 << 20, 1 << 20, 50_000, null, RETENTION, Duration.ofMillis(10)));
+        for (int key = 1; key <= 300; key++) {
+            publish("insert", key, key + 1, 10);
+            small.step();
+        }
+
+        assertThat(small.report().problems()).as("without apply").isEmpty();
+        assertThat(Scans.rows(Scans.read(small, Database.LIVE), ALL)).hasSize(301);
+    }
+
+    @Test
     void aQueryStopsWhileTheStoreIsSilentAndItsFetchServesTheNext() throws Exception {
         var asked = new CountDownLatch(1);
         var answer = new CountDownLatch(1);

@@ -67,9 +67,11 @@ public final class DuckConnection implements AutoCloseable {
     }
 
     /** A thread of DuckDB that fails interrupts the others, and a fetch may report that in place of the failure. */
-public boolean hidesItsCause(DuckException failure) { return failure.isInterrupt() && !interrupted; }
+    public boolean hidesItsCause(DuckException failure) {
+        return failure.isInterrupt() && !interrupted;
+    }
 
-/** DuckDB itself looks only between chunks. */
+    /** DuckDB itself looks only between chunks. */
     void checkInterrupt() {
         if (interrupted) {
             throw new DuckException("INTERRUPT Error: Interrupted!");

@@ -15,9 +15,11 @@ public final class DuckException extends RuntimeException {
         return message;
     }
 
-    boolean isInterrupt() { return message.startsWith("INTERRUPT Error"); }
+    boolean isInterrupt() {
+        return message.startsWith("INTERRUPT Error");
+    }
 
-/** Whether the query ran out of memory, or of room to spill to. */
+    /** Whether the query ran out of memory, or of room to spill to. */
     public boolean isOutOfMemory() {
         return message.startsWith("Out of Memory Error")
                 || message.startsWith("Invalid Input Error: Out of Memory Error");

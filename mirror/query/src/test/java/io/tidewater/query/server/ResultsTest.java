@@ -85,12 +85,16 @@ class ResultsTest {
     }
 
     /** One of DuckDB's threads meets it, and the one that fetches may hear only that it was interrupted. */
-@Test
-void anErrorAmidALargeResultIsNotTakenForACancel() {
- for (int row = 200_000; row < 300_000; row += 4000) {
-  assertThat(TestServer.failure(live, "SELECT n, md5(n::text), 1 / (n - %d) FROM numbers".formatted(row))).isEqualTo("22012"); } }
+    @Test
+    void anErrorAmidALargeResultIsNotTakenForACancel() {
+        for (int row = 200_000; row < 300_000; row += 4000) {
+            assertThat(TestServer.failure(live, "SELECT n, md5(n::text), 1 / (n - %d) FROM numbers".formatted(row)))
+                    .isEqualTo("22012");
+        }
+    }
 
-@Test void aLabelOfUnknownPlaceIsNotGivenOne() {
+    @Test
+    void aLabelOfUnknownPlaceIsNotGivenOne() {
         List<String> types = List.of("enum('a','b') public.state", "enum('z','b') public.state");
         for (int i = 0; i < types.size(); i++) {
             var column = new Column(1, "s", ColumnType.other(types.get(i)), true);
