@@ -44,6 +44,7 @@ public final class Work {
     private long taken;
     private long steps;
     private boolean optional;
+    private boolean ended;
 
     private Work(Runnable checkWanted) {
         this.checkWanted = checkWanted;
@@ -60,7 +61,10 @@ public final class Work {
         } catch (Ended e) {
             throw e.reason;
         } finally {
-            MemoryAccount.STATEMENTS.giveBack(work.taken);
+            synchronized (work) {
+                work.ended = true;
+                MemoryAccount.STATEMENTS.giveBack(work.taken);
+            }
         }
     }
 
@@ -100,7 +104,10 @@ public final class Work {
         Work work = CURRENT.get();
         return bytes -> {
             synchronized (work) {
-                work.add(bytes);
+                // Once one of them has failed, the work may end before the others do.
+                if (!work.ended) {
+                    work.add(bytes);
+                }
             }
         };
     }

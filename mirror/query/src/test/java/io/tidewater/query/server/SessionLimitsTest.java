@@ -6,12 +6,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import io.tidewater.base.MemoryAccount;
-import io.tidewater.table.schema.Column;
-import io.tidewater.table.schema.ColumnType;
-import io.tidewater.table.schema.TableSchema;
-import io.tidewater.table.vector.BytesVector;
-import io.tidewater.table.vector.LongVector;
-import io.tidewater.table.vector.RowBlock;
+import io.tidewater.base.Work;
+import io.tidewater.engine.RunningQuery;
+import io.tidewater.pgsql.PgException;
+import io.tidewater.scan.Cancellation;
 import io.tidewater.testkit.Eventually;
 import io.tidewater.testkit.SmallBudget;
 import java.nio.file.Path;
@@ -20,11 +18,9 @@ import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.sql.Types;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.IntStream;
-import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -122,30 +118,24 @@ class SessionLimitsTest {
     }
 
     @Test
-    void aScanCountsTheColumnsThatItHolds() throws SQLException {
-        var columns = List.of(
-                new Column(1, "id", ColumnType.of(ColumnType.Kind.BIGINT), false),
-                new Column(2, "body", ColumnType.of(ColumnType.Kind.TEXT), false));
-        server.mirror.commit(
-                new TableSchema(2, 1, "public", "documents", columns, List.of(1)),
-                RowBlock.of(
-                        LongVector.of(LongStream.range(0, 100).toArray()),
-                        BytesVector.of(IntStream.range(0, 100)
-                                .mapToObj(id -> id + "x".repeat(100_000))
-                                .toArray(String[]::new))));
-        String query = "SELECT max(octet_length(body)) FROM documents";
-        long usual = MemoryAccount.CLIENTS.limitBytes();
-        try (Connection connection = server.connect()) {
-            long room = MemoryAccount.CLIENTS.usedBytes() + BUDGET;
-            try {
-                MemoryAccount.CLIENTS.limitTo(room);
-                assertThat(failure(connection, query)).isEqualTo("53200");
-            } finally {
-                MemoryAccount.CLIENTS.limitTo(usual);
-            }
+    void whatScansHoldIsCountedForTheirTurn() {
+        var query = new RunningQuery("ann", Cancellation.NONE);
+        long most = MemoryAccount.CLIENTS.limitBytes() / 3 * 2;
+        for (int turn = 0; turn < 2; turn++) {
+            PgException refusal = server.engine.lookUp(query, () -> {
+                query.hold(most);
+                return catchThrowableOfType(PgException.class, () -> query.hold(most));
+            });
+            assertThat(refusal.code()).isEqualTo("53200");
+        }
+    }
 
-            assertThat(rows(connection, query)).containsExactly("100002");
-            assertThat(MemoryAccount.CLIENTS.usedBytes()).isLessThan(room);
+    @Test
+    void aThreadThatOutlastsItsWorkLeavesNoCharge() {
+        try (var budget = new SmallBudget(100 * BUDGET)) {
+            Work.run(() -> {}, Work::charger).accept(BUDGET);
+
+            Eventually.until("nothing is charged", () -> budget.usedBytes() == 0);
         }
     }
 
