@@ -170,7 +170,7 @@ public final class RunningQuery implements Cancellation {
 
     /** Without room to spare, a query that can start again moves on towards the heavy lane, where few run at once. */
     @Override
-    public synchronized void hold(long moreBytes) {
+    public synchronized void holdColumns(long moreBytes) {
         if (place == null) {
             return;
         }

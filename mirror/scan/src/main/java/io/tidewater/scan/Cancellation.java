@@ -19,7 +19,7 @@ public interface Cancellation {
     }
 
     /** Says that the work holds so much more heap in large decoded columns, or less. It throws if there is no room. */
-    default void hold(long moreBytes) {}
+    default void holdColumns(long moreBytes) {}
 
     /** With one more reason to stop. */
     default Cancellation and(Cancellation other) {
@@ -42,8 +42,8 @@ public interface Cancellation {
             }
 
             @Override
-            public void hold(long moreBytes) {
-                first.hold(moreBytes);
+            public void holdColumns(long moreBytes) {
+                first.holdColumns(moreBytes);
             }
         };
     }

@@ -123,8 +123,8 @@ class SessionLimitsTest {
         long most = MemoryAccount.CLIENTS.limitBytes() / 3 * 2;
         for (int turn = 0; turn < 2; turn++) {
             PgException refusal = server.engine.lookUp(query, () -> {
-                query.hold(most);
-                return catchThrowableOfType(PgException.class, () -> query.hold(most));
+                query.holdColumns(most);
+                return catchThrowableOfType(PgException.class, () -> query.holdColumns(most));
             });
             assertThat(refusal.code()).isEqualTo("53200");
         }

@@ -55,14 +55,14 @@ public final class Waits {
     public static <T> T holding(long bytes, Supplier<T> load) {
         Cancellation query = WAITER.isBound() ? WAITER.get().cancellation : Cancellation.NONE;
         try {
-            query.hold(bytes);
+            query.holdColumns(bytes);
         } catch (RuntimeException e) {
             throw new Abandoned(e);
         }
         try {
             return load.get();
         } finally {
-            query.hold(-bytes);
+            query.holdColumns(-bytes);
         }
     }
 

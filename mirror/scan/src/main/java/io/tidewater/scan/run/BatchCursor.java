@@ -103,7 +103,7 @@ final class BatchCursor implements Scan.Cursor {
     private boolean advance() {
         columns.clear();
         if (columnBytes >= LARGE_BYTES) {
-            reading.hold(-columnBytes);
+            reading.holdColumns(-columnBytes);
         }
         columnBytes = 0;
         if (current != null) {
@@ -145,7 +145,7 @@ final class BatchCursor implements Scan.Cursor {
             columnBytes += column.retainedBytes();
         }
         if (columnBytes >= LARGE_BYTES) {
-            reading.hold(columnBytes);
+            reading.holdColumns(columnBytes);
         }
         long now = 2 * columnBytes;
         for (Found found : ahead) {

@@ -70,8 +70,8 @@ public final class Reading implements Cancellation {
     }
 
     @Override
-    public void hold(long moreBytes) {
-        cancellation.hold(moreBytes);
+    public void holdColumns(long moreBytes) {
+        cancellation.holdColumns(moreBytes);
     }
 
     /** Runs a task on as many threads as so many rows are worth, and returns what each gave. They share the work themselves. */
