@@ -5,6 +5,7 @@ import io.tidewater.base.Environment;
 import io.tidewater.base.Position;
 import io.tidewater.log.LogSlot;
 import io.tidewater.table.metalog.Freshness;
+import io.tidewater.table.schema.SkippedPositions;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -69,10 +70,14 @@ final class ProvenAges {
         }
     }
 
-    /** @param confirmedSlot an absence counts only once its slot is known to be genuine */
-    synchronized Optional<Duration> of(Position position, LogSlot confirmedSlot, Moment now) {
+    /**
+     * @param skipped a skip passes the positions of an unread backlog, and gives its commits later ones
+     * @param confirmedSlot an absence counts only once its slot is known to be genuine
+     */
+    synchronized Optional<Duration> of(Position position, SkippedPositions skipped, LogSlot confirmedSlot, Moment now) {
         return proofs.reversed().stream()
-                .filter(proof -> proof.claim.position().isAtOrBefore(position)
+                .filter(proof -> skipped.includes(
+                                position.value(), proof.claim.position().value())
                         && proof.claim.slot().isAtOrBefore(confirmedSlot))
                 .findFirst()
                 .map(proof -> proof.asOf.until(now));

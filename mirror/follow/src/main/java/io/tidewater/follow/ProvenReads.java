@@ -156,7 +156,7 @@ final class ProvenReads {
 
     boolean isProvenFresh(MirrorSnapshot snapshot, Duration allowed) {
         return follower.timeline()
-                .flatMap(timeline -> timeline.provenAge(snapshot.position()))
+                .flatMap(timeline -> timeline.provenAge(snapshot))
                 .filter(age -> age.compareTo(allowed) <= 0)
                 .isPresent();
     }

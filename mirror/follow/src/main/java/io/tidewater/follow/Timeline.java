@@ -15,6 +15,7 @@ import io.tidewater.scan.snapshot.Snapshot;
 import io.tidewater.scan.view.TableCaches;
 import io.tidewater.scan.view.TableView;
 import io.tidewater.table.metalog.MetalogEntry;
+import io.tidewater.table.schema.SkippedPositions;
 import io.tidewater.table.state.MirrorState;
 import io.tidewater.table.state.Progress;
 import io.tidewater.table.state.VersionEntry;
@@ -162,9 +163,13 @@ final class Timeline {
         return history.heapBytes() > maxBatchBytes;
     }
 
-    /** At most how long ago the source had acknowledged nothing beyond the position. */
-    Optional<Duration> provenAge(Position position) {
-        return ages.of(position, metalog.confirmedSlot(), Moment.now(environment));
+    /** At most how long ago the source had acknowledged nothing beyond the snapshot. */
+    Optional<Duration> provenAge(Snapshot snapshot) {
+        return ages.of(
+                snapshot.position(),
+                SkippedPositions.of(snapshot.database()),
+                metalog.confirmedSlot(),
+                Moment.now(environment));
     }
 
     /** Completes when either log next moves. */

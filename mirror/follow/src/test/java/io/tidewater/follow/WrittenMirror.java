@@ -30,6 +30,7 @@ import io.tidewater.table.parquet.ParquetWriter;
 import io.tidewater.table.schema.AttributeChange;
 import io.tidewater.table.schema.Attributes;
 import io.tidewater.table.schema.Column;
+import io.tidewater.table.schema.SkippedPositions;
 import io.tidewater.table.schema.TableSchema;
 import io.tidewater.table.schema.Value;
 import io.tidewater.table.state.Change;
@@ -71,6 +72,9 @@ final class WrittenMirror {
     final MemoryStore store = new MemoryStore();
     final Model model = new Model();
     final Chain metalogChain;
+    /** How many more commits the source has acknowledged. */
+    long backlog;
+
     Duration sourceClockError = Duration.ZERO;
 
     /** How far apart commits are for the age of target files. */
@@ -145,6 +149,12 @@ final class WrittenMirror {
         unpublished.add(new SchemaChange.OfDatabase(new Position(position), change));
     }
 
+    void skip(long positions) {
+        var skip = new SkippedPositions.Skip(position, position + positions);
+        position = skip.through();
+        describe(skip.added());
+    }
+
     void beginCopy(int tableId) {
         begin();
         unpublished.add(new SchemaChange.Copying(new Position(position), tableId, true));
@@ -181,7 +191,7 @@ final class WrittenMirror {
                 unpublished,
                 steps,
                 List.of(),
-                Optional.of(new Freshness(metalog.last().slot(), new Position(position))));
+                Optional.of(new Freshness(metalog.last().slot(), new Position(position + backlog))));
         batches.add(Span.of(metalog.append(entry.encode()), entry));
         unpublished.clear();
     }
