@@ -10,4 +10,6 @@
 
 **Tests.** `FeedHistoryIT.onceEntriesAreMissingAConditionIsUnderstoodOrRefused` and `FeedClockTest`.
 
-**What stays.** Through Iceberg, a failing file for a fall would also stop every reader by position from before it, and a fall takes only a commit that is a second late.
+**A first try** also counted a commit that only lay before a heartbeat's time. The simulation then had sound reads refused, on seed 12 and nine others. A fall now records the last commit's time too.
+
+**What stays.** Through Iceberg, a failing file for a fall would also stop every reader by position from before it.

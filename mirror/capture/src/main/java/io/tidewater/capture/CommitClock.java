@@ -21,10 +21,12 @@ final class CommitClock {
 
     private final Deque<ClockFall> falls = new ArrayDeque<>();
     private long latestMicros;
+    private long committedMicros;
     private boolean nextIsReplicated;
 
     CommitClock(Watermark published) {
         latestMicros = Math.max(published.commitTimeMicros(), published.freshAsOfMicros());
+        committedMicros = published.commitTimeMicros();
     }
 
     /** A heartbeat tells readers that no commit before this time is still to come. */
@@ -49,10 +51,11 @@ final class CommitClock {
             pass(micros);
         } else {
             Attributes before = ClockFall.attributesOf(falls);
-            add(new ClockFall(position, micros, latestMicros));
+            add(new ClockFall(position, micros, committedMicros, latestMicros));
             describe.accept(AttributeChange.between(before, ClockFall.attributesOf(falls)));
             latestMicros = micros;
         }
+        committedMicros = latestMicros;
         return latestMicros;
     }
 
@@ -65,6 +68,7 @@ final class CommitClock {
             falls.addFirst(new ClockFall(
                     second.position(),
                     Math.min(first.fromMicros(), second.fromMicros()),
+                    Math.max(first.committedMicros(), second.committedMicros()),
                     Math.max(first.untilMicros(), second.untilMicros())));
         }
     }

@@ -259,7 +259,7 @@ class CaptureTest {
         assertThat(putRight.head().commitTimeMicros()).isEqualTo(heartbeat + 5);
         var recorded = (SchemaChange.OfDatabase) putRight.schemaChanges().getFirst();
         assertThat(ClockFall.all(recorded.change().applyTo(Attributes.NONE)))
-                .containsExactly(new ClockFall(new Position(3), heartbeat + 5, ahead));
+                .containsExactly(new ClockFall(new Position(3), heartbeat + 5, ahead, ahead));
     }
 
     private MetalogEntry commitDated(long number, long micros) {

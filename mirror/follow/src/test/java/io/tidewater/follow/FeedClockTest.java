@@ -30,7 +30,7 @@ class FeedClockTest {
         var key = new Column(1, "n", ColumnType.of(ColumnType.Kind.BIGINT), false);
         written.define(new TableSchema(1, 1, "public", "t", List.of(key), List.of(1), Attributes.NONE));
         written.describe(AttributeChange.between(
-                Attributes.NONE, ClockFall.attributesOf(List.of(new ClockFall(new Position(2), 100, 200)))));
+                Attributes.NONE, ClockFall.attributesOf(List.of(new ClockFall(new Position(2), 100, 200, 300)))));
         written.publish(0);
         node.step();
 

@@ -95,7 +95,7 @@ class PastReadsTest {
         publish();
         commit("insert", 1);
         publish();
-        var fall = new ClockFall(new Position(3), 3, 100);
+        var fall = new ClockFall(new Position(3), 3, 100, 100);
         written.describe(AttributeChange.between(Attributes.NONE, ClockFall.attributesOf(List.of(fall))));
         written.describe(Attributes.NONE);
         publish();

@@ -274,7 +274,7 @@ final class TableDerivation {
 
     /** The catalog sees no filter, but an engine reads each of these unless its filter rules it out. */
     private Stream<Part> gaps() {
-        List<ClockFall> falls = ClockFall.all(state.database());
+        List<ClockFall> falls = ClockFall.amongCommits(state.database());
         return Stream.concat(
                 table.feed().past().gaps().all().stream()
                         .filter(gap -> !gap.isPresumed())

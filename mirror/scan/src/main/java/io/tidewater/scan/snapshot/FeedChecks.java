@@ -45,7 +45,7 @@ public final class FeedChecks {
         }
         long position = startsAfter(filter, ChangeColumns.POSITION);
         long time = startsAfter(filter, ChangeColumns.COMMIT_TIME);
-        List<ClockFall> falls = ClockFall.all(database);
+        List<ClockFall> falls = ClockFall.amongCommits(database);
         for (FeedGaps.Gap gap : feed.past().gaps().all()) {
             Range<Long> times = gap.isPresumed() ? Range.all() : gap.times(falls);
             if ((position > 0 || !gap.isPresumed())
@@ -90,7 +90,7 @@ public final class FeedChecks {
         Commit missing = feed.past().gaps().lastMissing();
         List<Range<Long>> lost = new ArrayList<>();
         if (columnId == ChangeColumns.COMMIT_TIME.id()) {
-            List<ClockFall> falls = ClockFall.all(database);
+            List<ClockFall> falls = ClockFall.amongCommits(database);
             feed.past().gaps().all().stream()
                     .filter(gap -> !gap.isPresumed())
                     .mapToLong(gap -> gap.times(falls).upperEndpoint())

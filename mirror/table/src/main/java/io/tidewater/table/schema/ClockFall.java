@@ -11,9 +11,10 @@ import java.util.stream.Collectors;
  * A commit that is dated before a time which the mirror had already passed. The times between the two have no one position.
  *
  * @param fromMicros the commit's own time
+ * @param committedMicros the latest time of a commit before it
  * @param untilMicros the latest time before it
  */
-public record ClockFall(Position position, long fromMicros, long untilMicros) {
+public record ClockFall(Position position, long fromMicros, long committedMicros, long untilMicros) {
     /** Capture writes it, whatever the source. */
     static final String TOPIC = "clock_falls";
 
@@ -24,6 +25,7 @@ public record ClockFall(Position position, long fromMicros, long untilMicros) {
                     return new ClockFall(
                             new Position(Long.parseLong(fall.getKey())),
                             Long.parseLong(times.getFirst()),
+                            Long.parseLong(times.get(1)),
                             Long.parseLong(times.getLast()));
                 })
                 .toList();
@@ -33,11 +35,19 @@ public record ClockFall(Position position, long fromMicros, long untilMicros) {
         return Attributes.of(falls.stream()
                 .collect(Collectors.toMap(
                         fall -> TOPIC + "." + fall.position.value(),
-                        fall -> fall.fromMicros + "," + fall.untilMicros)));
+                        fall -> fall.fromMicros + "," + fall.committedMicros + "," + fall.untilMicros)));
     }
 
+    /** Those that put commits out of order. The others only follow a heartbeat with a later time. */
+    public static List<ClockFall> amongCommits(Attributes database) {
+        return all(database).stream()
+                .filter(fall -> fall.fromMicros < fall.committedMicros)
+                .toList();
+    }
+
+    /** Of one {@link #amongCommits}, the times that commits have on both sides of it. */
     public Range<Long> times() {
-        return Range.closed(fromMicros, untilMicros);
+        return Range.closed(fromMicros, committedMicros);
     }
 
     public boolean repeats(long micros) {
