@@ -24,6 +24,7 @@ public final class Work {
     /** The budget is shared, so it is asked for no less at a time. */
     private static final long GRAIN_BYTES = 64 << 10;
 
+    private static final int SPARE_FRAMES = 1000;
     private static final long STEPS_BETWEEN_CHECKS = 1 << 13;
     private static final ScopedValue<Work> CURRENT = ScopedValue.newInstance();
 
@@ -189,9 +190,15 @@ public final class Work {
         }
     }
 
+    /** A deeply nested value may overflow the stack. That must happen here, and not halfway through a change of the accounts. */
+    private static int proveStack(int frames) {
+        return frames == 0 ? 0 : proveStack(frames - 1) + 1;
+    }
+
     private void add(long bytes) {
         long wanted = LongMath.saturatedAdd(held, bytes);
         if (wanted - FREE_BYTES > taken) {
+            var _ = proveStack(SPARE_FRAMES);
             long more = Math.max(wanted - FREE_BYTES - taken, GRAIN_BYTES);
             if (!(optional ? MemoryAccount.STATEMENTS.trySpare(more) : MemoryAccount.STATEMENTS.tryTake(more))) {
                 end(new MemoryAccount.Exhausted());
@@ -206,6 +213,7 @@ public final class Work {
         held = Math.clamp(bytes, 0, held);
         long spare = taken - Math.max(0, held - FREE_BYTES);
         if (spare > GRAIN_BYTES) {
+            var _ = proveStack(SPARE_FRAMES);
             MemoryAccount.STATEMENTS.giveBack(spare);
             taken -= spare;
         }
