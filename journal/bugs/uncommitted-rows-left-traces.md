@@ -11,7 +11,7 @@
 **Cause.** Whether a table could take rows ahead of their commit was asked at the first row. Later rows shared the code of committed ones, so once the table was indexed or tracked they went into the index or the recent values, and no abort took them out. The commit asked only part of the question again.
 
 **Fix.** `MirrorWriter.Early` writes to its chunks alone. The commit asks the whole question again, and `MirrorWriter` notes every table that has changes waiting, where callers had to tell it before. If the answer is no, the transaction is read again whole.
-An index that 0.5.0 left on disk is discarded.
+An index that 0.5.0 left on disk is [checked against the mirror](upgrade-closed-tables-without-a-key.md).
 
 Reading again was a resume, which loses held tables and some copies, and [the rule for rollbacks](stream-skips-rows-after-a-rollback.md) makes it commoner. Now only the slot's reader starts again.
 

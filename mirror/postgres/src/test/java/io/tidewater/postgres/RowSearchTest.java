@@ -2,7 +2,12 @@ package io.tidewater.postgres;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidewater.base.Environment;
+import io.tidewater.capture.disk.JournaledMap;
 import io.tidewater.testkit.Slow;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.Optional;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -67,6 +72,43 @@ class RowSearchTest extends OnEachVersion {
 
         assertMirroredAs(id);
         assertThat(rig.report().gauge("row_index_loads_total")).hasValue(1);
+    }
+
+    @Test
+    void anIndexOfAnEarlierVersionIsKeptWithoutItsUncommittedRows() {
+        rig.sql("CREATE TABLE log (n int)");
+        rig.start();
+        rig.sql("INSERT INTO log VALUES (0)", "DELETE FROM log", "INSERT INTO log SELECT generate_series(1, 5000)");
+        int id = MirrorRig.table(rig.settled(), "log").id();
+        rig.stopCaptureButKeepItsDisk();
+        leaveIndexAsVersion050Could();
+
+        for (int rest = 0; rest < 2; rest++) {
+            rig.startCapture();
+            rig.sql("UPDATE log SET n = -n WHERE n % 100 = " + rest, "DELETE FROM log WHERE n < -2500");
+            assertMirroredAs(id);
+            assertThat(rig.report().gauge("row_index_loads_total")).hasValue(0);
+            rig.stopCaptureButKeepItsDisk();
+        }
+    }
+
+    /** Each row gets a twin under an id that the mirror lacks. */
+    private void leaveIndexAsVersion050Could() {
+        byte[] none = {};
+        byte[] tables = {-2};
+        byte[] marker = {-1, 0, 1};
+        try (var map =
+                new JournaledMap(Environment.SYSTEM, rig.captureDisk().resolve("row-index"), 0, Optional.empty())) {
+            map.restore(new byte[] {-1, 0}, map.get(marker).orElseThrow());
+            map.deleteRange(marker, new byte[] {-1, 0, 2});
+            map.restore(map.firstKey(tables, new byte[] {-1}).orElseThrow(), none);
+            for (Optional<byte[]> row = map.firstKey(none, tables); row.isPresent(); ) {
+                byte[] key = row.get();
+                row = map.firstKey(Arrays.copyOf(key, key.length + 1), tables);
+                map.restore(
+                        ByteBuffer.wrap(key).putLong(key.length - Long.BYTES, 1).array(), none);
+            }
+        }
     }
 
     private void assertMirroredAs(int id) {

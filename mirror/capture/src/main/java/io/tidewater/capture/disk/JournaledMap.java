@@ -27,8 +27,9 @@ public final class JournaledMap implements AutoCloseable {
     private static final byte OWN = (byte) 0xFF;
     private static final byte[] TALLY = {OWN};
 
-    /** Up to version 0.5.0 it lacked the last byte. Such a map may hold rows that were never committed, and so starts empty. */
     private static final byte[] MARKER = {OWN, 0, 1};
+    /** Up to version 0.5.0. It is deleted, so that such a version never goes on with what a later one has written. */
+    private static final byte[] FORMER_MARKER = {OWN, 0};
 
     private static final byte JOURNAL = 1;
     private static final int ABSENT = -1;
@@ -76,7 +77,9 @@ public final class JournaledMap implements AutoCloseable {
             return;
         }
         store.use((map, writes) -> {
-            Optional<Marker> marker = Optional.ofNullable(map.get(MARKER)).map(json -> Json.parse(json, Marker.class));
+            Optional<byte[]> former = Optional.ofNullable(map.get(FORMER_MARKER));
+            Optional<Marker> marker =
+                    Optional.ofNullable(map.get(MARKER)).or(() -> former).map(json -> Json.parse(json, Marker.class));
             if (!tally.load(map)
                     || start.isEmpty()
                     || marker.filter(it -> it.allows(start.get())).isEmpty()) {
@@ -84,6 +87,7 @@ public final class JournaledMap implements AutoCloseable {
             }
             // First, since a crash in the middle of undoing leaves a map that is good for no later point.
             mark(new Point(run, 0));
+            write(batch -> batch.delete(FORMER_MARKER));
             undo(map, writes);
             map.flushWal(false);
             return marker;

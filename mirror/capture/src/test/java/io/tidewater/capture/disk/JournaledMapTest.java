@@ -80,7 +80,7 @@ class JournaledMapTest {
     }
 
     @Test
-    void aMapThatMayHoldUncommittedRowsOfAnEarlierVersionStartsEmpty(@TempDir Path folder) {
+    void aMapOfAnEarlierVersionIsKept(@TempDir Path folder) {
         try (var store = LocalStore.lasting(folder)) {
             store.use((map, writes) -> {
                 map.put(writes, Ints.toByteArray(0), Ints.toByteArray(0));
@@ -90,7 +90,7 @@ class JournaledMapTest {
         }
         try (var map = new JournaledMap(Environment.SYSTEM, folder, 2, Optional.of(new JournaledMap.Point(1, 10)))) {
             map.recover();
-            assertThat(contents(map)).isEmpty();
+            assertThat(contents(map)).isEqualTo(Map.of(0, 0));
         }
     }
 

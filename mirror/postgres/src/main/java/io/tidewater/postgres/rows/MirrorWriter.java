@@ -276,7 +276,7 @@ public final class MirrorWriter {
 
     /** See {@link RowIndex#load}. */
     public RowScan loadIndex(Snapshot mirror, MirroredTable table) {
-        return index.load(mirror, table);
+        return index.load(mirror, table, nextRowId);
     }
 
     public void define(MirroredTable table) {

@@ -7,6 +7,7 @@ import com.google.common.cache.CacheBuilder;
 import com.google.common.collect.Sets;
 import com.google.common.hash.Hashing;
 import com.google.common.primitives.Ints;
+import com.google.common.primitives.Longs;
 import io.tidewater.base.Environment;
 import io.tidewater.capture.ResumeRequest;
 import io.tidewater.capture.disk.JournaledMap;
@@ -20,8 +21,10 @@ import io.tidewater.table.vector.ColumnVector;
 import io.tidewater.table.vector.LongVector;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
@@ -42,14 +45,19 @@ public final class RowIndex {
     private static final int REMEMBERED_CONTENTS = 100_000;
 
     private static final byte[] NO_VALUE = {};
+    private static final byte[] ALL_SOUND = Longs.toByteArray(0);
 
-    /** Before a table's oid, the key which says that all its rows are here. */
+    /** Before a table's oid, the key which says that all its rows are here. Its value is the first sound id, and was empty up to version 0.5.0. */
     private static final byte COMPLETE = (byte) 0xFE;
 
     private final Environment environment;
     private final LongAdder loads;
     private final JournaledMap map;
     private final Set<Long> coveredOids;
+    /** The ids of the tables that version 0.5.0 indexed, and whose {@link InheritedIds} have yet to be read. */
+    private final Set<Integer> inherited = new HashSet<>();
+    /** By a table's oid. A lower id counts only if it is among the {@link InheritedIds}. */
+    private final Map<Long, Long> firstSoundIds = new HashMap<>();
 
     /**
      * By content, the least id that may still be here, since ids only rise. A search from zero would step over every
@@ -81,15 +89,22 @@ public final class RowIndex {
                 key.isPresent(); ) {
             long oid = ByteBuffer.wrap(key.get()).getLong(1);
             complete.add(oid);
+            map.get(key.get())
+                    .filter(value -> value.length > 0)
+                    .ifPresent(value -> firstSoundIds.put(oid, Longs.fromByteArray(value)));
             key = map.firstKey(completeKey(oid + 1), end);
         }
         coveredOids.addAll(complete);
         List<MirroredTable> lacking = tables.stream()
-                .filter(table ->
-                        covers(table) && !complete.contains(table.source().oid()))
+                .filter(table -> covers(table)
+                        && !firstSoundIds.containsKey(table.source().oid()))
                 .toList();
-        lacking.forEach(table -> complete.add(table.source().oid()));
-        Sets.difference(coveredOids, complete).forEach(oid -> map.restore(completeKey(oid), NO_VALUE));
+        for (MirroredTable table : lacking) {
+            if (!complete.add(table.source().oid())) {
+                inherited.add(table.id());
+            }
+        }
+        Sets.difference(coveredOids, complete).forEach(oid -> map.restore(completeKey(oid), ALL_SOUND));
         return lacking;
     }
 
@@ -102,13 +117,17 @@ public final class RowIndex {
         boolean news =
                 table.schema().hasRowId() && coveredOids.add(table.source().oid());
         if (news) {
-            map.change(completeKey(table.source().oid()), null, NO_VALUE);
+            map.change(completeKey(table.source().oid()), null, ALL_SOUND);
         }
         return news;
     }
 
     /** Covers a table from a snapshot that has all its changes so far. None may follow until the scan is done. */
-    RowScan load(Snapshot mirror, MirroredTable table) {
+    RowScan load(Snapshot mirror, MirroredTable table, long nextRowId) {
+        if (inherited.remove(table.id())) {
+            return takeOver(mirror, table, nextRowId);
+        }
+        firstSoundIds.remove(table.source().oid());
         loads.increment();
         coveredOids.add(table.source().oid());
         deleteRows(table);
@@ -129,7 +148,22 @@ public final class RowIndex {
                 environment,
                 mirror,
                 List.of(new RowScan.Part(all, add)),
-                () -> map.change(completeKey(table.source().oid()), null, NO_VALUE));
+                () -> map.change(completeKey(table.source().oid()), null, ALL_SOUND));
+    }
+
+    /** It reads only the ids, which is far quicker than indexing the rows. */
+    private RowScan takeOver(Snapshot mirror, MirroredTable table, long nextRowId) {
+        var ids = new InheritedIds();
+        RowScan.Action add = (_, columns, row) -> {
+            ids.add(((LongVector) columns.getFirst()).get(row));
+            return true;
+        };
+        ScanRequest all = ScanRequest.of(table.id(), table.schema().keyColumnIds(), Filter.TRUE);
+        return new RowScan(environment, mirror, List.of(new RowScan.Part(all, add)), () -> {
+            ids.save(map, table.id());
+            map.restore(completeKey(table.source().oid()), Longs.toByteArray(nextRowId));
+            firstSoundIds.put(table.source().oid(), nextRowId);
+        });
     }
 
     void add(MirroredTable table, byte[] row, int offset, int length, long id) {
@@ -149,20 +183,24 @@ public final class RowIndex {
         end[CONTENT_BYTES] = Byte.MAX_VALUE;
         ByteBuffer content = ByteBuffer.wrap(Arrays.copyOf(first, CONTENT_BYTES));
         ByteBuffer.wrap(first).putLong(CONTENT_BYTES, requireNonNullElse(leastIds.getIfPresent(content), 0L));
-        Optional<byte[]> found = map.firstKey(first, end);
-        if (found.isEmpty()) {
-            return OptionalLong.empty();
+        long firstSoundId = firstSoundIds.getOrDefault(table.source().oid(), 0L);
+        for (Optional<byte[]> found = map.firstKey(first, end);
+                found.isPresent();
+                found = map.firstKey(found.get(), end)) {
+            map.change(found.get(), NO_VALUE, null);
+            long id = ByteBuffer.wrap(found.get()).getLong(CONTENT_BYTES);
+            leastIds.put(content, id + 1);
+            if (id >= firstSoundId || InheritedIds.contains(map, table.id(), id)) {
+                return OptionalLong.of(id);
+            }
         }
-        map.change(found.get(), NO_VALUE, null);
-        long id = ByteBuffer.wrap(found.get()).getLong(CONTENT_BYTES);
-        leastIds.put(content, id + 1);
-        return OptionalLong.of(id);
+        return OptionalLong.empty();
     }
 
     void clear(MirroredTable table) {
         if (covers(table)) {
             // Undoing this cannot bring the rows back, so it leaves the table to be read again.
-            map.change(completeKey(table.source().oid()), null, NO_VALUE);
+            map.change(completeKey(table.source().oid()), null, ALL_SOUND);
             deleteRows(table);
         }
     }
