@@ -154,8 +154,9 @@ public final class PostgresMirror {
             List<String> stopped = stopCapture(cluster);
             if (!stopped.isEmpty()) {
                 System.err.printf(
-                        "This command has stopped %s. If it fails, `tidewater up` resumes the mirror.%n",
-                        String.join(" and ", stopped));
+                        "This command has stopped %s. If it fails, `tidewater up` resumes the mirror%s.%n",
+                        String.join(" and ", stopped),
+                        Exclusions.areSet(cluster.config()) ? ", after `tidewater postgres install`" : "");
             }
             new PartingRecord(cluster.dir()).save(link);
             return Installation.uninstall(link, System.err::println);

@@ -26,6 +26,7 @@ import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -113,6 +114,39 @@ class InstallationTest extends OnEachVersion {
     }
 
     @Test
+    void uninstallingGetsATableThatSlowReadersNeverLeaveFree() throws Exception {
+        rig.sql("CREATE TABLE t (n int)");
+        rig.start();
+        rig.stopCapture();
+        var done = new AtomicBoolean();
+        var waits = new AtomicInteger();
+        SourceDatabase database = SourceDatabase.of(rig.config());
+        try (SourceConnection link = database.connect();
+                SourceConnection reader = database.connect()) {
+            // Readers that overlap let go only if new ones have been kept out for as long as one takes.
+            reader.run("BEGIN; TABLE public.t");
+            CompletableFuture<Void> readers = CompletableFuture.runAsync(
+                    () -> {
+                        Eventually.until("a lock has waited", () -> done.get() || reader.test("""
+                                SELECT EXISTS (SELECT FROM pg_locks
+                                  WHERE relation = 'public.t'::regclass AND waitstart < clock_timestamp() - interval '700ms')"""));
+                        reader.run("COMMIT");
+                    },
+                    Environment.SYSTEM.io());
+            try {
+                assertThat(Installation.uninstall(
+                                link,
+                                wait -> assertThat(waits.addAndGet(wait.contains("public.t") ? 1 : 0))
+                                        .isLessThan(8)))
+                        .isTrue();
+            } finally {
+                done.set(true);
+                readers.join();
+            }
+        }
+    }
+
+    @Test
     void uninstallingDropsNothingOfTheApplications() {
         rig.start();
         String position = SourceDatabase.of(rig.config()).name() + ".current_position()";
@@ -183,6 +217,27 @@ class InstallationTest extends OnEachVersion {
 
         rig.awaitProblem("Run `tidewater postgres install` first");
         assertThatCode(rig::install).doesNotThrowAnyException();
+    }
+
+    @Test
+    void captureResumesAfterAnUninstallThatEndedInItsLastWait() throws Exception {
+        rig.sql("CREATE TABLE t AS SELECT 1 n");
+        rig.start();
+        rig.stopCapture();
+        try (var _ = new OpenSession(rig);
+                SourceConnection link = SourceDatabase.of(rig.config()).connect()) {
+            assertThatThrownBy(() -> Installation.uninstall(link, wait -> {
+                        if (wait.contains("the transaction")) {
+                            throw new CancellationException();
+                        }
+                    }))
+                    .isInstanceOf(CancellationException.class);
+        }
+        rig.sql("UPDATE t SET n = 2");
+
+        rig.startCapture();
+
+        rig.assertMirrored();
     }
 
     @Test

@@ -21,14 +21,16 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 
 /** The schema, publication, triggers and slot that a mirror keeps in its database. The scripts have the details. */
 public final class Installation {
     /** A wait for a strong lock holds up the table's other users, so it is kept short and repeated. */
-    static final String SHORT_LOCK_WAITS = "SET lock_timeout = '400ms'";
+    private static final Duration SHORT_LOCK_WAIT = Duration.ofMillis(400);
+
+    static final String SHORT_LOCK_WAITS = "SET lock_timeout = " + SHORT_LOCK_WAIT.toMillis();
 
     static final Duration REST_AFTER_LOCK_WAIT = Duration.ofSeconds(1);
 
@@ -118,14 +120,14 @@ public final class Installation {
     }
 
     /**
-     * Records the settings, and installs again what a restore or another version of Tidewater or of PostgreSQL has left.
-     * Event triggers that someone has disabled or dropped stay so.
+     * Records the settings, and installs again what a restore, an unfinished uninstall or another version of Tidewater or of
+     * PostgreSQL has left. Event triggers that someone has disabled or dropped stay so.
      *
      * @param earlier the choice of tables and columns that the mirror has recorded
      * @param check may refuse, and runs once nobody else can record settings
      */
     public static void update(SourceConnection link, ClusterConfig config, Attributes earlier, Runnable check) {
-        if (!hasEventTriggers(link)) {
+        if (!hasEventTriggers(link) && !isLeaving(link)) {
             return;
         }
         if (Exclusions.areSet(config) && isLeaving(link)) {
@@ -285,11 +287,23 @@ public final class Installation {
         }
     }
 
+    /**
+     * Transactions that overlap let go of a table only for a wait that outlasts them. So every fourth wait is twice as long,
+     * every eighth four times, and so on up to a limit.
+     */
+    private static Duration lockWait(int attempt) {
+        return SHORT_LOCK_WAIT.multipliedBy(Math.clamp(Integer.lowestOneBit(attempt) / 2, 1, 16));
+    }
+
     private static void prepare(SourceConnection link, long table, Consumer<String> onWait) {
-        var waited = new AtomicBoolean();
+        var tries = new AtomicInteger();
         untilLocked(
                 link,
-                () -> Announcer.prepare(link, table, waited.getAndSet(true)),
+                () -> {
+                    int attempt = tries.incrementAndGet();
+                    link.run("SET lock_timeout = " + lockWait(attempt).toMillis());
+                    Announcer.prepare(link, table, attempt > 1);
+                },
                 () -> onWait.accept(Announcer.name(link, table)));
     }
 
@@ -337,7 +351,6 @@ public final class Installation {
                     link.update("SELECT @mirror@.fit_privileges()");
                     setLabel(link, LEAVING);
                 }));
-        link.run(SHORT_LOCK_WAITS);
         tables(link).forEach(table -> prepare(link, table, onWait));
         unrestorable(link)
                 .forEach(statement -> tell.accept(
