@@ -12,6 +12,6 @@
 
 **Tried to break it.** On 18, a semicolon in a comment within a comment still hid the statement, and so did one in a string, as in `SET DEFAULT ';', SET UNLOGGED`. The search now follows comments eight deep, and is also made without strings.
 An unquoted name outside ASCII was missed too, unless the database's locale took its characters for letters. Now any such character counts.
-The test has these spellings, and failed without each of the two changes. By reading, a semicolon in a quoted name or between dollar quotes still hides the statement, which then fails and changes nothing.
+The test has these spellings, and failed without each of the two changes. A semicolon in a quoted name, an `E''` string or between dollar quotes hid it too. The search now passes over those, and the test failed before that. By reading, one in dollar quotes within dollar quotes of the statement itself still does, and the statement then fails and changes nothing.
 
 **Tried to break it again.** On 15, tables with German, Chinese and Spanish names, and one with a euro sign, were unlogged, written and logged again. The mirror's counts were right.

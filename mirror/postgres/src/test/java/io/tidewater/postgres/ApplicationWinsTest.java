@@ -377,10 +377,17 @@ class ApplicationWinsTest extends OnEachVersion {
                 " ONLY (t) SET",
                 " t /* a /* b */ ; */ SET",
                 " t /* -- /* ; /* ; */ */ ; */ SET",
+                " t ALTER id SET DEFAULT length($$;$$ || $a$ it's; $1 $a$ || ';'), SET",
+                " t ALTER id SET DEFAULT length(E'\\';' || ';'), SET",
+                " t ADD \"a;b\" int, ADD \"it's; --\" text DEFAULT ';', SET",
                 " t ALTER id SET DEFAULT length(';'), SET")) {
             rig.sql("ALTER TABLE%s UNLOGGED".formatted(words), "ALTER TABLE t SET LOGGED; INSERT INTO t VALUES (1)");
             rig.assertMirrored();
         }
+        rig.sql(
+                "DO $x$ BEGIN ALTER TABLE t ADD \"c;\" text DEFAULT $$;$$, SET UNLOGGED; END $x$",
+                "ALTER TABLE t SET LOGGED");
+        rig.assertMirrored();
         // Outside ASCII, any character may be part of a name.
         rig.sql("ALTER TABLE t RENAME TO €t€", "ALTER TABLE €t€ SET UNLOGGED");
         assertThat(rig.contents()).isEmpty();

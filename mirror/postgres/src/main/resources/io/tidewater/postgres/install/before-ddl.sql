@@ -125,6 +125,10 @@ DECLARE
   -- A pattern cannot count, so it follows comments within comments only so deep.
   comment_text text := '[^*/]|[*](?!/)|/(?![*])';
   comment text := repeat('/[*](?:' || comment_text || '|', 8) || comment_text || repeat(')*[*]/', 8) || E'|--[^\n]*';
+  string text := replace($re$[[:<:]][eE]'(?:[^'#]|#.|'')*'|'[^']*'$re$, '#', repeat(chr(92), 2));
+  dollar_string text := replace('[$]#(?:[^$]|[$](?!#))*[$]#', '#', '[[:alnum:]_]*[$]');
+  -- From a table's name to a later word of its statement. Only a quoted name on the way may hold a semicolon.
+  actions text := $re$(?:[^;]*|(?:[^;"'$]|"[^"[:cntrl:]]*")*)[[:<:]]$re$;
   own oid;
 BEGIN
   IF @mirror@.is_own_ddl() THEN
@@ -140,8 +144,10 @@ BEGIN
       path := coalesce(nullif(current_setting('role'), 'none'), session_user)::name || path;
     END IF;
     -- Comments and strings may hold a semicolon. What looks like one may be neither, so the text is also searched with them.
-    statement := concat_ws(';', regexp_replace(statement, comment, ' ', 'g'),
-      regexp_replace(statement, comment || $re$|'[^']*'$re$, ' ', 'g'), statement);
+    statement := concat_ws(E'\n;', regexp_replace(statement, comment, ' ', 'g'),
+      regexp_replace(statement, concat_ws('|', comment, string, dollar_string), ' ', 'g'),
+      -- A quoted name may hold the start of either.
+      regexp_replace(statement, concat_ws('|', '((?:"[^"]*")+)', comment, string, dollar_string), E'\\1 ', 'g'), statement);
     IF tag = 'DROP INDEX' THEN
       PERFORM @mirror@.await_other_identity(i) FROM @mirror@.tables_between(statement, 'drop index concurrently (?:if exists )?', '', path) i
       WHERE NOT nested AND @mirror@.message_prefix() IS NOT NULL;
@@ -150,8 +156,8 @@ BEGIN
     -- The second line of a stack quotes the statement that is running.
     own := (SELECT t FROM @mirror@.tables_between(statement, E'^[^\n]*\n[^"\n]*"[[:space:]]*' || alter_table, '', path) t WHERE nested);
     -- PostgreSQL refuses these two on a published table.
-    PERFORM @mirror@.stand_aside(t, t = own IS TRUE) FROM @mirror@.tables_between(statement, alter_table, '[^;]*[[:<:]]set unlogged', path) t;
-    PERFORM @mirror@.stand_aside(t, t = own IS TRUE) FROM @mirror@.tables_between(statement, alter_table, '[^;]*[[:<:]]set expression', path) t
+    PERFORM @mirror@.stand_aside(t, t = own IS TRUE) FROM @mirror@.tables_between(statement, alter_table, actions || 'set unlogged', path) t;
+    PERFORM @mirror@.stand_aside(t, t = own IS TRUE) FROM @mirror@.tables_between(statement, alter_table, actions || 'set expression', path) t
     WHERE @mirror@.has_virtual_column(t) OR statement ~* 'virtual';
     -- DETACH PARTITION CONCURRENTLY hides the rows in a first commit, and fires ddl_command_end only in its second.
     -- It cannot run inside another statement, where a deferred trigger may be forbidden.
