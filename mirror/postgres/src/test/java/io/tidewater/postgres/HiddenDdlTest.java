@@ -148,17 +148,25 @@ class HiddenDdlTest extends OnEachVersion {
     }
 
     @Test
-    @KnownBug(value = "Only a description brings a table's new name", failsWith = "its new name")
     void theNewNameOfATableHidesItsNamesakesAtOnce() {
-        rig.sql("CREATE SCHEMA first; CREATE TABLE first.t (id int)");
+        rig.sql("CREATE SCHEMA first; CREATE TABLE first.t (id int); CREATE VIEW v AS SELECT 1");
         startAndFallBehind();
-        rig.unannounced("ALTER TABLE first.t RENAME TO marks");
+        rig.unannounced("ALTER TABLE first.t RENAME TO marks; ALTER VIEW v SET SCHEMA first");
         long renamed = mark();
         catchUp();
 
         assertThat(AwaitedNames.of(rig.at(renamed).database()).contains("first", "marks"))
                 .as("its new name is awaited")
                 .isTrue();
+        assertThat(AwaitedNames.of(rig.at(renamed).database()).contains("first", "v"))
+                .isTrue();
+
+        rig.unannounced("ALTER TABLE first.marks RENAME TO t; ALTER VIEW first.v RENAME TO w");
+        mark();
+        rig.settled();
+        Eventually.until(
+                "no name is awaited",
+                () -> !AwaitedNames.of(rig.settled().database()).hasSchema("first"));
     }
 
     @Test
@@ -181,10 +189,22 @@ class HiddenDdlTest extends OnEachVersion {
     }
 
     @Test
-    @KnownBug(value = "Without the guard no trigger records a truncation's files", failsWith = "what is served")
     void withoutTheGuardATruncationDoesNotHideThatAPartitionWasUnlogged() {
         rig.set("source.guard", "off");
         assertUnloggedIsNotHiddenBy(Map.of("emptied", "TRUNCATE #_1"));
+    }
+
+    @Test
+    @KnownBug(value = "Without the guard no trigger records a truncation's files", failsWith = "2|2")
+    void withoutTheGuardATruncationDoesNotExplainALoadThatWasNotLogged() {
+        rig.set("source.guard", "off");
+        rig.sql(PARTED.replace("#", "t"));
+        rig.expectRepairs();
+        rig.start();
+        rig.settled();
+        rig.unannounced(
+                "TRUNCATE t; ALTER TABLE t_1 SET UNLOGGED; INSERT INTO t VALUES (2, 2); ALTER TABLE t_1 SET LOGGED");
+        assertLoadedOrClosed("t");
     }
 
     @Test
@@ -281,6 +301,47 @@ class HiddenDdlTest extends OnEachVersion {
         catchUp();
 
         assertThat(servedAt(between)).as("what is served").containsExactlyInAnyOrder("marks", "sound");
+    }
+
+    @Test
+    void theCreationOfAViewDoesNotHideThatItWasReplaced() {
+        startAndFallBehind();
+        rig.sql(
+                "CREATE VIEW v AS SELECT 1 n",
+                "CREATE VIEW w AS SELECT 1 n",
+                "CREATE VIEW x AS SELECT 1 n",
+                "CREATE VIEW sound AS SELECT 1 n");
+        Stream.of("v", "w", "x")
+                .forEach(it -> rig.unannounced("CREATE OR REPLACE VIEW %s AS SELECT 2 n".formatted(it)));
+        long between = mark();
+        rig.sql("CREATE OR REPLACE VIEW x AS SELECT 3 n", "CREATE OR REPLACE VIEW sound AS SELECT 3 n");
+        catchUp();
+
+        assertThat(servedAt(between)).containsExactlyInAnyOrder("marks", "sound");
+    }
+
+    @Test
+    void alteringATableDoesNotHideThatAPartitionWasAway() {
+        assertAbsenceIsNotHiddenBy("ALTER TABLE t ADD d int");
+    }
+
+    @Test
+    @KnownBug(value = "No statement keeps who had attached a partition", failsWith = "what is served")
+    void droppingAPartitionDoesNotHideThatItWasAway() {
+        assertAbsenceIsNotHiddenBy("DROP TABLE t_1");
+    }
+
+    private void assertAbsenceIsNotHiddenBy(String statement) {
+        rig.sql(PARTED.replace("#", "t"));
+        rig.expectRepairs();
+        startAndFallBehind();
+        rig.unannounced("ALTER TABLE t DETACH PARTITION t_1");
+        long between = mark();
+        rig.unannounced("ALTER TABLE t ATTACH PARTITION t_1 DEFAULT");
+        rig.sql(statement);
+        catchUp();
+
+        assertThat(servedAt(between)).as("what is served").containsExactly("marks");
     }
 
     @Test

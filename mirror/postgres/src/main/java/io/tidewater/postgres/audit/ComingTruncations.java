@@ -1,5 +1,6 @@
 package io.tidewater.postgres.audit;
 
+import com.google.common.collect.Sets;
 import io.tidewater.base.Environment;
 import io.tidewater.postgres.copy.Copier;
 import io.tidewater.postgres.install.Receipts;
@@ -32,7 +33,12 @@ final class ComingTruncations {
     }
 
     /** Those of the leaves that a later commit truncates. It may miss some if capture is far behind. */
-    Set<Long> among(Set<Long> leaves) {
+    Set<Long> among(Set<Long> candidates) {
+        if (candidates.isEmpty()) {
+            return candidates;
+        }
+        // A truncation that did not record which file it found says nothing of the time before it.
+        Set<Long> leaves = Set.copyOf(Sets.intersection(candidates, new TruncatedFiles(receipts.link()).leaves()));
         if (!hasAll(leaves) && queue.lastCommit() >= missed) {
             long end = receipts.link().number("SELECT pg_current_wal_insert_lsn() - '0/0'");
             requests.tick(); // So that a commit follows.

@@ -129,6 +129,11 @@ record Outline(
         if (!wrote.test(known.oid(), numbers) || !wrote.test(Tripwires.SPELLINGS, labels)) {
             return Optional.of("its columns");
         }
+        if (Maps.difference(ties.attached(), known.ties().attached()).entriesDiffering().values().stream()
+                .anyMatch(attacher -> !writers.get().contains(attacher.leftValue()))) {
+            return Optional.of("its partitions");
+        }
+
         Set<Long> leaves = Set.copyOf(known.leaves());
         boolean mayMoveUnnamed = attached
                 || detaching

@@ -24,6 +24,10 @@ final class TruncatedFiles {
                         .put(it.found(), it.made()));
     }
 
+    Set<Long> leaves() {
+        return byLeaf.keySet();
+    }
+
     /** A file and those that truncations alone have made of it. Empty if none of the leaf has been recorded. */
     Optional<Set<Long>> descendants(long leaf, long file) {
         return Optional.ofNullable(byLeaf.get(leaf))

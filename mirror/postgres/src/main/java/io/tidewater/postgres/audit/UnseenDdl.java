@@ -60,6 +60,7 @@ final class UnseenDdl {
 
     private final Tripwires tripwires;
     private final BriefClosures closures;
+    private final NewNames newNames;
 
     /** The relations that were created up to this place in the log are on the wires. */
     private long wiredThrough;
@@ -86,7 +87,8 @@ final class UnseenDdl {
         this.truncations = new ComingTruncations(environment, queue, receipts, requests);
         this.tripwires = new Tripwires(environment);
         this.closures = new BriefClosures(catalog);
-        this.views = new UnseenViews(catalog, receipts, requests);
+        this.newNames = new NewNames(catalog, receipts);
+        this.views = new UnseenViews(catalog, receipts, requests, newNames);
         this.routines = new UnseenRoutines(catalog, receipts, requests);
     }
 
@@ -96,6 +98,7 @@ final class UnseenDdl {
         examine(transaction, endOfCommit);
         checkOwnTruncations();
         closures.beforeCommit(endOfCommit);
+        newNames.beforeCommit();
     }
 
     private void checkOwnTruncations() {
@@ -276,17 +279,26 @@ final class UnseenDdl {
      */
     private Optional<BriefClosures.Cause> staleDescription(
             SourceTable known, @Nullable Outline now, Optional<FoundTable> earlier, Covers covers) {
-        boolean differs = earlier.map(FoundTable::layout)
+        Optional<Layout> other = earlier.map(FoundTable::layout)
                 .or(() -> Optional.ofNullable(now)
                         .filter(_ -> !covers.changeLayoutOf(known.oid()))
                         .map(Outline::layout))
-                .filter(it -> !it.hasNamesOf(known, catalog.authorship().schemaOf(known.oid())) || !it.hasKeyOf(known))
-                .isPresent();
-        if (differs || (now != null && now.namesake().isEmpty() && !putOff.containsKey(known.oid()))) {
+                .filter(it -> !it.hasNamesOf(known, catalog.authorship().schemaOf(known.oid())) || !it.hasKeyOf(known));
+        other.filter(it -> !it.name().equals(known.name())
+                        || it.schema() != catalog.authorship().schemaOf(known.oid()))
+                .or(() -> Optional.ofNullable(now)
+                        .filter(it -> hasLostName(known, it))
+                        .map(Outline::layout))
+                .ifPresent(it -> newNames.await(it.schema(), it.name(), () -> closures.has(known.oid())));
+        if (other.isPresent() || (now != null && hasLostName(known, now))) {
             requests.announce(known.oid());
             return Optional.of(new BriefClosures.Cause(known.oid(), _ -> true));
         }
         return Optional.empty();
+    }
+
+    private boolean hasLostName(SourceTable known, Outline now) {
+        return now.namesake().isEmpty() && !putOff.containsKey(known.oid());
     }
 
     /** The partitions that are about to be dropped or detached, and had another file by then. They are closed until they go. */

@@ -21,9 +21,12 @@ import java.util.Set;
 /** The part of {@link UnseenDdl} for views. */
 final class UnseenViews {
     private record View(long oid, long stamp, String namespace, String name, List<String> columns) {
+        boolean hasNameOf(SourceView.Heading heading) {
+            return namespace.equals(heading.namespace()) && name.equals(heading.name());
+        }
+
         boolean hasNamesOf(SourceView.Heading heading) {
-            return namespace.equals(heading.namespace())
-                    && name.equals(heading.name())
+            return hasNameOf(heading)
                     && columns.equals(heading.columns().stream()
                             .map(SourceView.Output::name)
                             .toList());
@@ -33,11 +36,13 @@ final class UnseenViews {
     private final MirrorCatalog catalog;
     private final Receipts receipts;
     private final Copier.Requests requests;
+    private final NewNames newNames;
 
     /** By a view's oid, the places of the notices after which it must be judged again. */
     private final Multimap<Long, Long> putOff = HashMultimap.create();
 
-    UnseenViews(MirrorCatalog catalog, Receipts receipts, Copier.Requests requests) {
+    UnseenViews(MirrorCatalog catalog, Receipts receipts, Copier.Requests requests, NewNames newNames) {
+        this.newNames = newNames;
         this.catalog = catalog;
         this.receipts = receipts;
         this.requests = requests;
@@ -90,13 +95,17 @@ final class UnseenViews {
                     covers.firstView(oid).filter(it -> !catalog.authorship().isOvertaken(oid, it.origin()));
             Optional<Long> stamp = earlier.map(FoundView::stamp).or(() -> now.map(View::stamp));
             Long formerWriter = sightings.remove(oid);
-            stamp.ifPresent(it -> sightings.put(oid, writerOf(it)));
             SourceView known = SourceView.find(catalog.database(), oid).orElse(null);
+            // A new view's query counts as seen only once it has been held against its notice.
+            if (known != null || !awaited.containsKey(oid)) {
+                stamp.ifPresent(it -> sightings.put(oid, writerOf(it)));
+            }
             if (known == null) {
                 continue;
             }
-            boolean replaced = stamp.filter(it ->
-                            formerWriter != null && formerWriter != writerOf(it) && !receipts.tellOfQuery(oid, it))
+            boolean replaced = stamp.filter(
+                            it -> (formerWriter == null ? receipts.tellOf(oid) : formerWriter != writerOf(it))
+                                    && !receipts.tellOfQuery(oid, it))
                     .isPresent();
             boolean moved = earlier.map(it ->
                             !it.hasNamesOf(known.heading(), catalog.authorship().schemaOf(oid)))
@@ -105,9 +114,19 @@ final class UnseenViews {
             if (replaced || moved || covers.isBlindTo(oid, endOfCommit)) {
                 catalog.doubt(known);
                 requests.announceView(oid);
+                now.filter(it -> !it.hasNameOf(known.heading()))
+                        .ifPresent(it -> newNames.await(it.namespace(), it.name(), () -> isUndescribed(known)));
             }
         }
         catalog.note(new Sightings(Map.copyOf(sightings)));
+    }
+
+    private boolean isUndescribed(SourceView doubted) {
+        return SourceView.find(catalog.database(), doubted.oid())
+                .filter(it -> it.definition().isEmpty()
+                        && it.heading().namespace().equals(doubted.heading().namespace())
+                        && it.heading().name().equals(doubted.heading().name()))
+                .isPresent();
     }
 
     private static long writerOf(long stamp) {

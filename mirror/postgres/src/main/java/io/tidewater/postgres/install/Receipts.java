@@ -151,6 +151,11 @@ public final class Receipts implements AutoCloseable {
                 WHERE relation = %s AND part = ANY (?::bigint[])""".formatted(relation), parts, streamedThrough).containsAll(parts);
     }
 
+    /** Whether any notice of DDL, brought or not, tells of a relation. */
+    public boolean tellOf(long relation) {
+        return link().test("SELECT EXISTS (SELECT FROM @mirror@.receipts WHERE relation = ?)", relation);
+    }
+
     /** Whether any notice, brought or not, tells of the query of a view that has this stamp. */
     public boolean tellOfQuery(long view, long stamp) {
         return link().test(

@@ -48,6 +48,10 @@ public final class BriefClosures {
         return Set.copyOf(causes.keySet());
     }
 
+    public boolean has(long oid) {
+        return causes.containsKey(oid);
+    }
+
     public void beforeCommit(long endOfCommit) {
         if (causes.isEmpty() && closures.isEmpty()) {
             return;

@@ -19,6 +19,10 @@ public record AwaitedNames(Attributes names) {
         return new AwaitedNames(names.with(key(schema, name), Optional.of("")));
     }
 
+    public AwaitedNames without(String schema, String name) {
+        return new AwaitedNames(names.with(key(schema, name), Optional.empty()));
+    }
+
     /** A feed's name counts as that of its table. */
     public boolean contains(String schema, String name) {
         return !names.values().isEmpty()
