@@ -277,6 +277,9 @@ final class PostgresSource implements ChangeSource, AutoCloseable {
                                 .filter(_ -> hasOtherHistory(link, identity, cursor.orElseThrow())))
                 .filter(news ->
                         Superseded.of(newestMirror().database()).stream().allMatch(known -> known.compareTo(news) < 0));
+        if (!unannounced.equals(Optional.of(Superseded.BUCKET))) {
+            published.ifPresent(last -> Trace.noteNewSlot(link, last.position()));
+        }
         long from = createSlot(link);
         long shift = PositionShift.from(
                 from, link, published, highest.value(), mayBeRestored && (cursor.isPresent() || succeedsLostStore));
@@ -358,6 +361,7 @@ final class PostgresSource implements ChangeSource, AutoCloseable {
                 || server.trace().position() > last.position()
                 || (server.trace().history() == last.history()
                         && !hasPublished
+                        && !Trace.hasNewSlot(link, last.position())
                         && SlotState.findUnused(link)
                                 .filter(slot -> slot.confirmed() > last.commit())
                                 .isPresent());

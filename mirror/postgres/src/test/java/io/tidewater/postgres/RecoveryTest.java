@@ -13,6 +13,7 @@ import io.tidewater.postgres.slot.SlotReader;
 import io.tidewater.postgres.slot.SlotState;
 import io.tidewater.scan.snapshot.Snapshot;
 import io.tidewater.table.schema.SourceView;
+import io.tidewater.table.schema.Superseded;
 import io.tidewater.table.schema.TableSchema;
 import io.tidewater.testkit.Eventually;
 import io.tidewater.testkit.Slow;
@@ -53,6 +54,39 @@ class RecoveryTest extends OnEachVersion {
             rig.assertDigestsMatch();
         }
         rig.assertMirrored();
+    }
+
+    @Test
+    void aSlotThatCaptureMadeJustBeforeItStoppedIsNoSignOfARestoredBucket() throws Exception {
+        rig.sql("CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1)");
+        rig.start();
+        rig.settled();
+        rig.stopCaptureButKeepItsDisk();
+        try (SourceConnection link = SourceDatabase.of(rig.config()).connect();
+                var writer = new OpenSession(rig)) {
+            SlotState.drop(link);
+            writer.run("INSERT INTO t VALUES (2)");
+            rig.startCapture();
+            Eventually.until(
+                    "the slot is being made", () -> SlotState.find(link).isPresent());
+            rig.stopCaptureButKeepItsDisk();
+            writer.run("COMMIT");
+            SlotState.createAnew(link); // As PostgreSQL finishes it for a client that was killed.
+        }
+        long first = rig.history();
+
+        CopyGate gate = rig.holdCopy("t", 0);
+        rig.startCapture();
+        Eventually.until(
+                "the copy has begun",
+                () -> !rig.query(
+                                "SELECT 1 FROM pg_stat_activity WHERE datname = current_database() AND wait_event = 'PgSleep'")
+                        .isEmpty());
+
+        assertThat(Superseded.of(rig.published().database())).isEmpty();
+        gate.open();
+        rig.assertMirrored();
+        assertThat(rig.history()).isNotEqualTo(first);
     }
 
     @Test

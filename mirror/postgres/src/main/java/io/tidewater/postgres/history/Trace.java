@@ -43,6 +43,16 @@ public record Trace(long history, long position, boolean isOfThisRun, String suc
                 """, history, position, succeeds, positionShift);
     }
 
+    /** Comes before the slot is made anew, which PostgreSQL finishes even if capture dies meanwhile. */
+    public static void noteNewSlot(SourceConnection link, long published) {
+        add(link, "new_slot_after", Long.toString(published));
+    }
+
+    /** Whether capture has set out to replace the slot since it left this, and had published no later position by then. */
+    public static boolean hasNewSlot(SourceConnection link, long published) {
+        return link.test("SELECT (@mirror@.history() ->> 'new_slot_after')::bigint <= ? IS TRUE", published);
+    }
+
     /** Notes that capture does not follow this server at a stage, which {@link #overrule} can then change. */
     public static void refuse(SourceConnection link, String stage) {
         add(link, "refused", stage);
