@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.base.Environment;
 import io.tidewater.capture.disk.JournaledMap;
+import io.tidewater.postgres.history.Bookmark;
 import io.tidewater.testkit.Slow;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -97,8 +98,10 @@ class RowSearchTest extends OnEachVersion {
         byte[] none = {};
         byte[] tables = {-2};
         byte[] marker = {-1, 0, 1};
-        try (var map =
-                new JournaledMap(Environment.SYSTEM, rig.captureDisk().resolve("row-index"), 0, Optional.empty())) {
+        var published = Bookmark.newestCursor(rig.config(), rig.store)
+                .map(it -> Bookmark.of(it).point());
+        try (var map = new JournaledMap(Environment.SYSTEM, rig.captureDisk().resolve("row-index"), 0, published)) {
+            map.recover();
             map.restore(new byte[] {-1, 0}, map.get(marker).orElseThrow());
             map.deleteRange(marker, new byte[] {-1, 0, 2});
             map.restore(map.firstKey(tables, new byte[] {-1}).orElseThrow(), none);
