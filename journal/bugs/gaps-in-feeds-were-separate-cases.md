@@ -7,8 +7,8 @@ After a lost slot and a restart, a namesake showed a dropped table's entries.
 
 **Cause.** Each cause had its own path to one position, with no start. A feed passed by name whenever the server had restarted.
 
-**Fix.** `FeedGaps` holds every span with both ends. SQL refuses a filter that may pass an entry of one, and Iceberg gets a failing file for each, and for each skip. Capture marks any table that leaves with changes undelivered, and the gap lasts until its name is taken. A feed passes by name only into another database, as from a dump.
+**Fix.** `FeedGaps` holds every span with both ends. SQL refuses a filter that may pass an entry of one, and Iceberg gets a failing file for each. Capture marks any table that leaves with changes undelivered, and the gap lasts until its name is taken. A feed passes by name only into another database, as from a dump.
 
-**Tests.** `FeedTest.theTimeInWhichATableWasOutOfTheMirrorIsAGap` and `aLostSlotStopsEarlierReadersAndGivesNoFeedToANamesake`, `HeldTableTest.soDoesANamesakeOfATableThatWasDroppedWhileItWasHeld`, and `ServedTablesTest.aFeedCannotBeReadAcrossSkippedPositions`.
+**Tests.** `FeedTest.theTimeInWhichATableWasOutOfTheMirrorIsAGap` and `aLostSlotStopsEarlierReadersAndGivesNoFeedToANamesake`, and `HeldTableTest.soDoesANamesakeOfATableThatWasDroppedWhileItWasHeld`.
 
-**Cost.** A file's bounds cannot stop a later reader and spare an earlier one. So once PostgreSQL and capture have restarted together, every Iceberg reader by position must step over the skip, with the filter that the error gives.
+**Undone.** A failing file for each skip [stopped readers after plain restarts](iceberg-feeds-failed-after-a-restart.md).

@@ -122,8 +122,7 @@ final class TableDerivation {
         if (feed) {
             snapshot.set(
                     "tidewater.oldest_position",
-                    Long.toString(skips().mapToLong(skip -> skip.through() + 1)
-                            .reduce(table.feed().completeFrom().value(), Math::max)));
+                    Long.toString(table.feed().completeFrom().value()));
             snapshot.set(
                     "tidewater.skipped_positions",
                     SkippedPositions.of(state.database()).listed());
@@ -272,31 +271,21 @@ final class TableDerivation {
         return Stream.concat(gaps(), kept).toList();
     }
 
-    /** The catalog sees no filter, but an engine reads each of these unless its filter rules it out. */
+    /**
+     * The catalog sees no filter, but an engine reads each of these unless its filter rules it out. Skipped positions get
+     * none: plain restarts skip some, and it would stop every reader from before them.
+     */
     private Stream<Part> gaps() {
         List<ClockFall> falls = ClockFall.amongCommits(state.database());
-        return Stream.concat(
-                table.feed().past().gaps().all().stream()
-                        .filter(gap -> !gap.isPresumed())
-                        .map(gap -> gap(
-                                gap.positions(),
-                                gap.times(falls),
-                                "This feed lacks entries after position %d and up to %d. Filter it by _position > %2$d or later. If you need those entries, read the table again."
-                                        .formatted(
-                                                gap.after().position().value(),
-                                                gap.through().position().value()))),
-                skips().map(skip -> gap(
-                        Range.closed(skip.after() + 1, skip.through()),
-                        Range.singleton(0L),
-                        "This feed lacks entries after position %d and up to %d if a restore lost them. If your last position lies there, read the table again. Otherwise add the filter _position <= %1$d OR _position > %2$d."
-                                .formatted(skip.after(), skip.through()))));
-    }
-
-    /** Those that the feed spans. They have no times, so only readers by position meet them. */
-    private Stream<SkippedPositions.Skip> skips() {
-        return SkippedPositions.of(state.database()).skips().stream()
-                .filter(skip -> skip.after() < skip.through()
-                        && table.feed().oldestPosition().value() <= skip.through());
+        return table.feed().past().gaps().all().stream()
+                .filter(gap -> !gap.isPresumed())
+                .map(gap -> gap(
+                        gap.positions(),
+                        gap.times(falls),
+                        "This feed lacks entries after position %d and up to %d. Filter it by _position > %2$d or later. If you need those entries, read the table again."
+                                .formatted(
+                                        gap.after().position().value(),
+                                        gap.through().position().value())));
     }
 
     private Part gap(Range<Long> positions, Range<Long> times, String message) {
