@@ -415,12 +415,7 @@ public final class LowerBounds {
             return Optional.empty();
         }
         Plan rows = read.isEmpty() ? Plan.Values.ONE_ROW : innermostWith(read);
-        List<Expr> conditions = steps.stream()
-                .filter(step -> takesRowsOf(step, rows))
-                .flatMap(LowerBounds::conditions)
-                .filter(condition -> rows.slots().containsAll(Plan.slotsReadBy(List.of(condition))))
-                .filter(_ -> !read.isEmpty())
-                .toList();
+        List<Expr> conditions = read.isEmpty() ? List.of() : filtersOf(rows);
         Expr number = value.type().is(Kind.NUMERIC) ? Call.of(DECIMAL, SqlType.FLOAT8, value) : value;
         Expr whole = hasFractions(value) ? Call.of(inclusive ? CEILING : FLOOR, SqlType.INT8, number) : value;
         Plan.Select all = Plan.Select.of(rows, conditions, List.of(Plan.Projection.of(whole)));
@@ -429,6 +424,61 @@ public final class LowerBounds {
         }
         Plan.Arrangement first = firstBy(SortKey.ascending(whole));
         return Optional.of(new Plan.Select(all.commonTables(), rows, conditions, all.outputs(), first));
+    }
+
+    /** What a row must pass for its value to bear on the answer. */
+    private List<Expr> filtersOf(Plan rows) {
+        List<Plan> above =
+                steps.stream().filter(step -> takesRowsOf(step, rows)).toList();
+        List<Plan> hiding =
+                above.stream().filter(step -> mayHideEntries(step, rows)).toList();
+        List<Expr> filters = new ArrayList<>();
+        List<Expr> afterMatching = new ArrayList<>();
+        for (Plan step : above) {
+            if (filteredInputs(step).anyMatch(input -> hasRowsOf(input, rows)) || matchesEntries(step, rows)) {
+                List<Expr> target = hiding.stream().anyMatch(join -> takesRowsOf(step, join)) ? afterMatching : filters;
+                conditions(step)
+                        .filter(condition -> rows.slots().containsAll(Plan.slotsReadBy(List.of(condition))))
+                        .forEach(target::add);
+            }
+        }
+        if (!afterMatching.isEmpty()) {
+            // If entries without a match pass, every row that can be a match counts.
+            List<Expr> unmatched = afterMatching.stream()
+                    .map(LowerBounds::ofNulls)
+                    .map(test -> Plan.slotsReadBy(List.of(test)).isEmpty() ? test : Core.TRUE)
+                    .toList();
+            filters.add(Core.or(List.of(Core.and(afterMatching), Core.and(unmatched))));
+        }
+        return filters;
+    }
+
+    /** Whether it is an outer join that gives nulls in place of the rows, depending on a chosen column. */
+    private boolean mayHideEntries(Plan step, Plan rows) {
+        if (!(step instanceof Plan.Join join)) {
+            return false;
+        }
+        boolean onLeft = hasRowsOf(join.left(), rows);
+        Plan side = onLeft ? join.left() : join.right();
+        return (onLeft ? join.keepsRight() : join.keepsLeft())
+                && (readsChosen(side)
+                        || comeFromChosen(side.outerSlots())
+                        || comeFromChosen(Plan.slotsReadBy(join.on())));
+    }
+
+    /** Whether it is a join whose conditions decide which entries meet the rows. */
+    private boolean matchesEntries(Plan step, Plan rows) {
+        return step instanceof Plan.Join join
+                && (readsChosen(hasRowsOf(join.left(), rows) ? join.right() : join.left())
+                        || comeFromChosen(Plan.slotsReadBy(join.on())));
+    }
+
+    private boolean comeFromChosen(Set<Slot> slots) {
+        return !formulas.origins(List.copyOf(slots)).isEmpty();
+    }
+
+    private static Expr ofNulls(Expr value) {
+        return value instanceof Slot ? Expr.nothing(value.type()) : value.map(LowerBounds::ofNulls);
     }
 
     private Plan innermostWith(Set<Slot> slots) {
@@ -454,7 +504,11 @@ public final class LowerBounds {
     }
 
     private static boolean takesRowsOf(Plan step, Plan rows) {
-        return step.inputs().stream().anyMatch(input -> input.equals(rows) || takesRowsOf(input, rows));
+        return step.inputs().stream().anyMatch(input -> hasRowsOf(input, rows));
+    }
+
+    private static boolean hasRowsOf(Plan step, Plan rows) {
+        return step.equals(rows) || takesRowsOf(step, rows);
     }
 
     private static boolean hasFractions(Expr value) {

@@ -189,6 +189,26 @@ class FeedHistoryIT {
             assertThat(read("live", query.formatted("prompt"))).as(form).containsExactly("9");
             assertThat(read("live", query.formatted("nobody"))).as(form).isEmpty();
         }
+        for (String form : List.of(
+                "FEED LEFT JOIN readers ON name = '%s' AND _position <= last WHERE name IS NULL",
+                "FEED LEFT JOIN readers ON name = '%s' AND _position - 1 < last WHERE name IS NULL",
+                "FEED LEFT JOIN readers ON name = '%s' AND _commit_time <= at WHERE coalesce(name, '') = ''",
+                "FEED LEFT JOIN (SELECT last READER) r ON _position <= last WHERE last IS NULL",
+                "FEED LEFT JOIN LATERAL (SELECT last READER AND _position <= last) r ON true WHERE last IS NULL",
+                "readers RIGHT JOIN FEED ON name = '%s' AND _position <= last WHERE name IS NULL",
+                "FEED LEFT JOIN readers ON name = '%s' AND _position <= last JOIN (VALUES (1)) v(n) ON name IS NULL WHERE n = 1",
+                "FEED JOIN readers ON _position > last LEFT JOIN (VALUES (1)) v(n) ON name = 'nobody' WHERE name = '%s'",
+                "readers LEFT JOIN FEED ON name = '%s' AND _position > last WHERE true",
+                "readers LEFT JOIN FEED ON name = '%s' WHERE _position > last",
+                "FEED LEFT JOIN readers ON _position > last WHERE name = '%s'",
+                "FEED LEFT JOIN readers ON _position > last WHERE name IN (SELECT name READER)",
+                "FEED LEFT JOIN readers ON true WHERE nullif(name, '%s') IS NULL AND _position > last")) {
+            String query = "SELECT id FROM "
+                    + form.replace("FEED", "\"jobs$changes\"").replace("READER", "FROM readers WHERE name = '%s'")
+                    + " AND id IS NOT NULL";
+            assertThat(read("live", query.formatted("late"))).as(form).containsExactly(MISSED);
+            assertThat(read("live", query.formatted("prompt"))).as(form).containsExactly("9");
+        }
         assertThat(read("live", "SELECT id FROM \"jobs$changes\" WHERE _position > (SELECT last FROM readers)"))
                 .containsExactly("21000");
         String inserts = "SELECT id FROM \"jobs$changes\" f WHERE _op = 'insert' AND _position ";
@@ -341,9 +361,7 @@ class FeedHistoryIT {
                 .hasSizeGreaterThan(2)
                 .noneMatch(entry -> entry.contains("secret"));
         assertThat(iceberg("vault", """
-                skips = [skip.split("-") for skip in feed.current_snapshot().summary["tidewater.skipped_positions"].split(",") if skip]
-                kept = " and ".join(f"(_position <= {a} or _position > {b})" for a, b in skips) or "true"
-                files = [feed.io.new_input(task.file.file_path).open().read() for task in feed.scan(kept).plan_files()]
+                files = [feed.io.new_input(task.file.file_path).open().read() for task in feed.scan().plan_files()]
                 print(len(files) > 2, any(b"secret" in file for file in files))""")).isEqualTo("True False");
     }
 
