@@ -157,6 +157,24 @@ class FeedTest extends OnEachVersion {
         assertThat(FeedReplay.countAfter(mirror, table, after)).isPositive();
     }
 
+    @Test
+    void aReaderGoesOnThroughACopy() {
+        rig.sql("CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1)");
+        rig.start();
+        for (String change : List.of(
+                "ALTER TABLE t ALTER id TYPE numeric(20)",
+                "DROP TABLE t; CREATE UNLOGGED TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (2)")) {
+            long last = rig.settled().position().value();
+
+            rig.sql(change, "ALTER TABLE t SET LOGGED");
+
+            Snapshot mirror = rig.assertMirrored();
+            TableSchema table = MirrorRig.table(mirror, "t");
+            assertThat(FeedReplay.operationsAfter(mirror, table, last)).containsExactly("truncate", "insert");
+            assertThat(FeedReplay.countAfter(mirror, table, last)).isEqualTo(2);
+        }
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"ALTER TABLE t SET LOGGED", "DROP TABLE t; CREATE TABLE t (id int PRIMARY KEY)"})
     void theTimeInWhichATableWasOutOfTheMirrorIsAGap(String comeback) {
