@@ -20,6 +20,8 @@ import io.tidewater.postgres.install.Exclusions;
 import io.tidewater.postgres.install.Installation;
 import io.tidewater.postgres.install.Readiness;
 import io.tidewater.postgres.schema.MirrorCatalog;
+import io.tidewater.table.schema.Attributes;
+import io.tidewater.table.schema.ChoiceMarks;
 import io.tidewater.testkit.Eventually;
 import io.tidewater.testkit.Slow;
 import io.tidewater.testkit.TestNodes;
@@ -87,6 +89,30 @@ class LastingExclusionsTest extends OnEachVersion {
                 "INSERT INTO boards VALUES (3, 13)");
         assertThat(rig.contents())
                 .isEqualTo(Map.of("coded", List.of("1"), "pinned", List.of("2"), "boards", List.of("3|13")));
+    }
+
+    @Test
+    void anAttachCountsAsAnExclusionOnlyIfItWithholdsAColumn() {
+        rig.sql("""
+                CREATE TABLE cards (id int PRIMARY KEY, pin int) PARTITION BY LIST (id);
+                CREATE TABLE boards (LIKE cards INCLUDING ALL) PARTITION BY LIST (id);
+                CREATE TABLE tree (LIKE cards INCLUDING ALL) PARTITION BY LIST (id); CREATE TABLE leaf PARTITION OF tree DEFAULT;
+                CREATE TABLE bare (LIKE cards INCLUDING ALL); CREATE TABLE filled (LIKE cards INCLUDING ALL);
+                CREATE TABLE card (LIKE cards INCLUDING ALL); INSERT INTO filled VALUES (2, 13); INSERT INTO card VALUES (1, 4711)""");
+        rig.set("source.exclude_columns", "cards.pin");
+        rig.start();
+        Attributes before = rig.settled().database();
+
+        for (String partition : List.of("bare FOR VALUES IN (1)", "filled FOR VALUES IN (2)", "tree DEFAULT")) {
+            rig.sql("ALTER TABLE boards ATTACH PARTITION " + partition);
+            assertThat(ChoiceMarks.mayHaveExcluded(before, rig.settled().database()))
+                    .as(partition)
+                    .isFalse();
+        }
+
+        rig.sql("ALTER TABLE cards ATTACH PARTITION card DEFAULT");
+        assertThat(ChoiceMarks.mayHaveExcluded(before, rig.settled().database()))
+                .isTrue();
     }
 
     @Test

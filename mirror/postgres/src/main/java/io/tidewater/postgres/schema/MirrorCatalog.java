@@ -443,7 +443,7 @@ public final class MirrorCatalog {
     Optional<SchemaPlan.Keep> describe(Notice.Described notice, Set<Long> moved, Set<String> recomputed) {
         MirroredTable known = byOid.get(notice.oid());
         SourceTable now = notice.table().orElse(null);
-        if (known != null && (now == null || withholdsColumnOf(known, now))) {
+        if (known != null && (now == null ? !goesOnAsPartition(known) : withholdsColumnOf(known, now))) {
             noteWithdrawal();
         }
         if (now == null) {
@@ -477,6 +477,17 @@ public final class MirrorCatalog {
                 return Optional.of(plan);
             }
         }
+    }
+
+    /** Whether another table now mirrors its rows, with all its columns. */
+    private boolean goesOnAsPartition(MirroredTable known) {
+        return withPart(known.source().oid())
+                .anyMatch(parent ->
+                        parent.id() != known.id() && columnNames(parent).containsAll(columnNames(known)));
+    }
+
+    private static Set<String> columnNames(MirroredTable table) {
+        return table.schema().sourceColumns().stream().map(Column::name).collect(Collectors.toSet());
     }
 
     private static boolean withholdsColumnOf(MirroredTable known, SourceTable now) {
