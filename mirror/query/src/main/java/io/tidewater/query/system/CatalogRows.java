@@ -515,7 +515,7 @@ public final class CatalogRows {
     }
 
     private ViewDependencies viewDependencies() {
-        return new ViewDependencies(tables, views, types.get().names());
+        return new ViewDependencies(tables, views, types.get().names(), this::isOpen);
     }
 
     private Set<String> schemas() {

@@ -12,6 +12,7 @@ import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.util.Map;
+import java.util.Objects;
 
 /** A user that a test adds to its cluster. */
 final class MirrorUser {
@@ -31,10 +32,14 @@ final class MirrorUser {
     }
 
     Connection connect(String database) throws SQLException {
-        URI url = URI.create(variables.get("TIDEWATER_LIVE_URL"));
+        URI url = URI.create(liveUrl());
         String[] login = url.getUserInfo().split(":", 2);
         return DriverManager.getConnection(
                 "jdbc:postgresql://%s:%d/%s".formatted(url.getHost(), url.getPort(), database), login[0], login[1]);
+    }
+
+    String liveUrl() {
+        return Objects.requireNonNull(variables.get("TIDEWATER_LIVE_URL"));
     }
 
     int loadFromCatalog(String table) {

@@ -769,6 +769,26 @@ class SourceRolesIT {
     }
 
     @Test
+    void aDumpWithoutClosedColumnsRestores() throws SQLException {
+        change("""
+                CREATE ROLE teller LOGIN; CREATE SCHEMA till; GRANT USAGE ON SCHEMA till TO teller;
+                CREATE TABLE till.cards (id int PRIMARY KEY, kind text, number text); INSERT INTO till.cards VALUES (1, 'a', '12345678');
+                CREATE VIEW till.masked AS SELECT id, right(number, 4) FROM till.cards;
+                CREATE VIEW till.above AS SELECT id FROM till.masked; CREATE VIEW till.kinds AS SELECT id, kind FROM till.cards;
+                CREATE VIEW till.grouped AS SELECT id, kind FROM till.cards GROUP BY id;
+                GRANT SELECT (id, kind) ON till.cards TO teller; GRANT SELECT (id) ON till.grouped TO teller;
+                GRANT SELECT ON till.masked, till.above, till.kinds TO teller""");
+        String url = new MirrorUser(cluster, "teller", "--as-source").liveUrl();
+        String script = dir.resolve("till.sql").toString();
+        postgres.client("pg_dump", "-Ox", "--schema=till", "-f", script, url);
+
+        String copy = postgres.url(postgres.createDatabase());
+        postgres.client("psql", "-X", "-v", "ON_ERROR_STOP=1", "-f", script, copy);
+        assertThat(postgres.client("psql", "-XAt", "-c", "TABLE till.kinds", copy))
+                .isEqualToIgnoringNewLines("1|a");
+    }
+
+    @Test
     void whatNoPolicyCanNarrowIsRefused() throws SQLException {
         change("CREATE ROLE bulk LOGIN; GRANT SELECT ON plain TO bulk");
         var user = new MirrorUser(cluster, "bulk", "--as-source", "--all", "--feeds");
