@@ -20,3 +20,19 @@ The next two are from `scripts/bench-postgres-giant 5000000 --set capture.heap=1
 
 Not measured: 25,000 commits a second, queries under row security, DDL in the source, and the fixes after `e9c0b189`.
 A transaction of 5M rows that had to be read again held other commits back for 34 s, in one run on five busy cores. That breaks the promise of 30 s.
+
+## With the fixes of memory, stalls and feeds
+
+`ea7b87a2` and `414e0d7b` ran the same two commands in turn, with 25 s each of warm-up and load. The first three rows are of the last interval that `bench` printed, since its totals were not kept.
+
+| figure | 0.5.0 | with the fixes |
+|---|---|---|
+| Commit p99, ms | 39.4, 16.0, 17.7 | 18.5, 18.9, 17.5 |
+| Dashboard p99, ms | 8.3, 7.8, 7.4 | 6.5, 7.0, 7.2 |
+| Staleness p99, s | 1.32, 1.34, 1.36 | 1.34, 1.37, 1.39 |
+| An insert of 5M rows, readable after its commit, s | 11.3, 10.9, 10.5 | 10.4, 9.9, 9.9 |
+| An update of them, s | 4.8, 4.0, 5.0 | 3.9, 4.4, 4.5 |
+| Processor time of the whole run, s | 2,023, 1,685, 1,775 | 1,763, 1,701, 1,781 |
+
+Staleness was about 30 ms worse in each pair. The extra read for each entry of the log may be why. The first run of 0.5.0 again missed its gate for commits, with a p99 of 347 ms. All others passed every gate.
+The companion, Iceberg, row security and later commits were not measured.

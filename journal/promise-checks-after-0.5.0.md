@@ -41,3 +41,47 @@ The ids below are those of the tester's own list.
 - Each keyless table's first delete costs a resume that describes every table again. With dozens of such tables that may break B4 with no fault.
 - A queue of frequently refreshed small materialized views may starve a larger copy under `source.copy_rate` (run 5).
 - Not tried: resuming copies of millions of rows (these had at most 20,000, slowed), hand-overs at high rates, a full or damaged capture disk, standbys.
+
+## Recorded runs at `d44a656e`
+
+An independent tester (a model) recorded clients under faults for about an hour, and held the records against the promises. No commit was lost or doubled, and no read of a table differed from the source at its position.
+The runs had seven cores of a machine of 32 whose load was 75 to 150, and at most a few hundred commits a second. They say little about speed.
+
+### What failed
+
+1. **A feed answers with half a transaction while a column is refilled** (D36, D1). After `ALTER … TYPE … USING`, the table refuses that column with `55000`. Its feed answers past that commit, with the transaction's other writes but without the rewritten values. A follower holds a state that never existed until the refill ends. `Schemas.table` exempts feeds on purpose, but the known issues do not say so. A script repeats it without faults, and passes with a plain `UPDATE`.
+2. **One read with `min_position` lacked the client's own write** (D12). It came 5 s after capture resumed from the second of two crashes of PostgreSQL and capture, 18 s apart, with a backlog. Four direct tries did not repeat it: one skip of positions, two skips, capture behind, and DDL in the backlog. [A likely cause](bugs/skip-made-a-backlog-look-read.md) was found later.
+3. **One commit took 32 s to show without a fault** (B4), amid 111 bulk transactions in 70 s. A second cluster and a checker shared the cores then, so this is not judged.
+
+### Runs
+
+| seed | source and load | faults | outcome |
+|---|---|---|---|
+| 910101 | Built in, 11 nodes: 34,064 commits, 4 giant, 11 DDL; SQL, Iceberg and S3 clients | 10: cuts, lossy and one-way links, wiped and old disks, a pause, a stop, apply away, a kill of all apply and query nodes | Held: 10,782 answers compared. |
+| 910102 | PostgreSQL 18, 300 tenants under row security, 3 query nodes | 14: kills, pauses and cuts among query, store, apply and capture nodes, a wiped query node, apply paused | **Failed** on 1 of 13,233 answers (1). |
+| 910103 | 18, `steps.py`: 12 interleaved sessions, transactions over 8 MB, savepoints, DDL, keyless and partitioned tables, large values; 764 commits | None | 2,520 reads at a commit's position were right. **Failed through the checker:** it replayed two feeds by a key that their tables had lacked for a while, and its reader of rights crashed. It now replays only from a read's last `truncate`, which is weaker. |
+| 910104 | 18, `steps.py`, 1,154 commits | 6: a crash of PostgreSQL, two of it with capture, capture's disk full, capture away, ended connections | **Failed** (2). 754 past reads and 299 of feeds were right; 2,389 past reads got `55000`. |
+| 910105 | 18, `record.py` with three writers of over 8 MB; 3,562 commits | 3 failovers | Held: 1,636 reads, 2.9M feed entries. |
+| 910106 | 15, `steps.py`, 727 commits | None | **Failed** (3). 3,278 past reads and 168 of feeds were right. |
+| 910107 | 18, as 910105, for 25 s | 2 restores | Held: 2,468 commits, 960 reads. Other clusters shared its cores at first. |
+| none | Built in, transactions of 5M rows | Kills | Held: 355 answers. |
+| none | 48 direct probes, on 15 and 18 | None | 47 held. That of D55 expected other words; the plan did show the filter pushed down. |
+
+Beside the DDL of these loads `verify` exited 2 in all tries but one, and never 1. Where its reason was read, a table was closed. It exited 0 after each run of `steps.py`.
+
+**The checkers can fail.** `steps.py` found its 4 planted faults, and the portal's checker all of its own. The built-in one found 27 of 28, twice, and missed a step back. Once that fault was no longer planted in a read with `as_of`, which may go back, it found all 28.
+
+### Promises
+
+"Held" means in the cases tried, not in every clause.
+
+| verdict | rows |
+|---|---|
+| Broken | D1 and D36, for feeds during a refill |
+| Broken once, not repeated | D12 |
+| Held in recorded runs | B1, B2 (tables), B3, B5, B6, B8, B10 (races only), D2, D3, D4 (pauses only), D5, D6 (no power cuts; only capture's disk was full), D7, D8, D11, D13 to D15, D17, D23, D37, D38, D41, D45 to D47, D51, D54, D56, D57, D59, D60, D62, D73 to D76, D78, D80, D87, D88, D90, D95, D96 (PyIceberg only), D111, D112, D114 to D116 |
+| Held, on few reads | D16, D25: the run that changes rights beside earlier positions got only 9 answers and 116 refusals |
+| Held in one probe | B7, D18 to D22, D24, D26 to D30, D32 to D35, D40, D42 to D44, D48, D50, D52, D53, D55, D63 to D67, D70 to D72, D77, D79, D81 to D85, D94, D99 to D101 |
+| Held in the calm spells of 910101 and 910102, but see (3) | B4, N6 |
+| Seen as the documents say, and so narrower than the brief | N7: 24% to 76% of past reads got `55000` in `steps.py`. N8, N12 |
+| Not checked | B9, B11, B12, N1 to N5, N9 to N11, N13, D9, D10, D31, D39, D49, D58, D61, D68, D69, D86, D89, D91 to D93, D97, D98, D102 to D110, D113 |
