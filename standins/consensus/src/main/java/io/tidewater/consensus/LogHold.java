@@ -12,7 +12,7 @@ final class LogHold {
     private static final int SPARE_SNAPSHOT_INTERVALS = 16;
 
     /** The log reaches back over two holds, and a snapshot needs room too. */
-    private static final int SHARES_OF_FREE_DISK = 8;
+    private static final int SHARES_OF_FREE_DISK = 3;
 
     private final GroupConfig config;
     private final Snapshots snapshots;
