@@ -6,8 +6,10 @@
 
 **Cause.** Such a column was served as `decimal(38, s)`. Two of those with different scales have no common type, and Spark then rounds.
 
-**Fix.** The type has only the digits that the values need.
+**Fix.** The type has 18 digits, or four more than the values need.
 
-**Test.** `ServedFilesTest.aPlainNumericHasOnlyTheDigitsThatItsValuesNeed`.
+**The first try** had no spare digit. A second tester (a model) found that PyIceberg then failed on `amount < 1000`, if no value was that large.
+
+**Test.** `ServedFilesTest.aPlainNumericLeavesRoomForProductsAndConstants`.
 
 **Limit.** Spark still rounds a result that needs over 38 digits, and columns that the source itself declares so wide.

@@ -69,7 +69,7 @@ final class ColumnConversions {
         }
         if (LikeTypes.isNumberAsText(type)) {
             ValueSurvey all = survey(column, parts, (texts, row) -> ValueSurvey.ofNumber(text(texts, row)));
-            return all.fitsSomeType() ? new Serving.Converted(column, all.narrowestType()) : new Serving.Apart(column);
+            return all.fitsSomeType() ? new Serving.Converted(column, all.fittingType()) : new Serving.Apart(column);
         }
         if (LikeTypes.isPadded(type)) {
             return survey(

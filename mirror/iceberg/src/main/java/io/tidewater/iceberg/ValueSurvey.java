@@ -13,6 +13,11 @@ record ValueSurvey(int wholeDigits, int scale, boolean special, boolean padded) 
     static final ValueSurvey SPECIAL = new ValueSurvey(0, 0, true, false);
     static final ValueSurvey PADDED = new ValueSurvey(0, 0, false, true);
 
+    /** The product of two such numbers is still exact. */
+    private static final int LEAST_DIGITS = 18;
+
+    private static final long SPARE_DIGITS = 4;
+
     /** Of a numeric as PostgreSQL prints it. */
     static ValueSurvey ofNumber(String text) {
         int last = text.length() - 1;
@@ -43,9 +48,9 @@ record ValueSurvey(int wholeDigits, int scale, boolean special, boolean padded) 
         return !special && scale <= decimal.scale() && wholeDigits <= decimal.precision() - decimal.scale();
     }
 
-    /** Spare digits would make Spark round, which it does where two types have no common one. */
-    ColumnType narrowestType() {
-        return ColumnType.numeric(Math.max(1, wholeDigits + scale), scale);
+    /** Spark rounds where a result needs over 38 digits, and PyIceberg fails on a constant that the type cannot hold. */
+    ColumnType fittingType() {
+        return ColumnType.numeric(Math.clamp(wholeDigits + scale + SPARE_DIGITS, LEAST_DIGITS, ColumnType.MAX_DIGITS), scale);
     }
 
     boolean fitsSomeType() {

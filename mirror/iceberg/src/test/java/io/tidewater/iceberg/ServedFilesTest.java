@@ -76,7 +76,7 @@ class ServedFilesTest {
 
     /** Spark rounds where two decimals have no common type within 38 digits. */
     @Test
-    void aPlainNumericHasOnlyTheDigitsThatItsValuesNeed() throws Exception {
+    void aPlainNumericLeavesRoomForProductsAndConstants() throws Exception {
         var columns = List.of(
                 new Column(1, "id", ColumnType.of(ColumnType.Kind.INTEGER), false),
                 new Column(2, "paid", ColumnType.other("numeric"), true));
@@ -89,7 +89,7 @@ class ServedFilesTest {
                             .metadata()
                             .at("/schemas/0/fields/1/type")
                             .asText())
-                    .isEqualTo("decimal(5, 2)");
+                    .isEqualTo("decimal(18, 2)");
         }
     }
 
