@@ -32,9 +32,9 @@ import java.util.function.Supplier;
 
 /** Runs capture beside a real PostgreSQL. Its disk is only a cache: all its state is in the metalog. */
 public final class PostgresCaptureNode implements Node {
-    /** Of the bound on retained log, the share at which the operator is warned. */
     private static final long USUALLY_HELD_BYTES = 192 << 20;
 
+    /** Of the bound on retained log, the share at which the operator is warned. */
     private static final double WARNING_SHARE = 0.75;
 
     private static final int MAX_TABLES_NAMED = 10;
