@@ -50,7 +50,8 @@ record ValueSurvey(int wholeDigits, int scale, boolean special, boolean padded) 
 
     /** Spark rounds where a result needs over 38 digits, and PyIceberg fails on a constant that the type cannot hold. */
     ColumnType fittingType() {
-        return ColumnType.numeric(Math.clamp(wholeDigits + scale + SPARE_DIGITS, LEAST_DIGITS, ColumnType.MAX_DIGITS), scale);
+        return ColumnType.numeric(
+                Math.clamp(wholeDigits + scale + SPARE_DIGITS, LEAST_DIGITS, ColumnType.MAX_DIGITS), scale);
     }
 
     boolean fitsSomeType() {

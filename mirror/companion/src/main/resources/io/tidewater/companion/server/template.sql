@@ -64,7 +64,9 @@ ALTER FUNCTION pg_catalog.current_setting (text, boolean)
 RENAME TO pg_own_setting;
 
 -- On within a function that sets its own search path.
-GRANT SET ON PARAMETER mirror.own_path TO PUBLIC;
+GRANT
+SET
+  ON PARAMETER mirror.own_path TO PUBLIC;
 
 CREATE FUNCTION pg_catalog.current_setting (name text, missing_ok boolean DEFAULT false) RETURNS text LANGUAGE plpgsql IMMUTABLE STRICT SECURITY DEFINER
 SET

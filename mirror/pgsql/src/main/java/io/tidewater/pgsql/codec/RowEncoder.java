@@ -42,7 +42,7 @@ public abstract class RowEncoder implements RowWriter {
     protected abstract void afterNull(int start);
 
     /** Whether a cell can take many times the bytes in which it is held. */
-    public final boolean mayGrowMuch() {
+    public boolean mayGrowMuch() {
         for (int i = 0; i < types.length; i++) {
             if (binary[i]
                     && (types[i].base().isArray() || hasParts(fields.get(i).printed()))) {

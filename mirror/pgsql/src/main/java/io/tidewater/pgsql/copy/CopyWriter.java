@@ -50,6 +50,11 @@ public final class CopyWriter extends RowEncoder {
     }
 
     @Override
+    public boolean mayGrowMuch() {
+        return nullText.length > Long.BYTES;
+    }
+
+    @Override
     public void beginRow() {
         super.beginRow();
         lineStart = out.size();
