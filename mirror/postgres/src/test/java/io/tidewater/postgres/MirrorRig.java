@@ -68,7 +68,7 @@ import java.util.stream.Stream;
 
 /** A fresh database, mirrored by a real capture node into a store in memory. */
 final class MirrorRig implements AutoCloseable {
-    final FaultyStore store = new FaultyStore(new MemoryStore());
+    FaultyStore store = new FaultyStore(new MemoryStore());
 
     private TestPostgres postgres;
     private final String database;
@@ -323,8 +323,9 @@ final class MirrorRig implements AutoCloseable {
                         ObjectInfo::key, it -> store.get(it.key()).orElseThrow()));
     }
 
+    /** Into a new store, since a node that has stopped within this process may still have a write under way. */
     void restore(Map<String, byte[]> backup) {
-        backUp().keySet().forEach(store::delete);
+        store = new FaultyStore(new MemoryStore());
         backup.forEach(store::create);
     }
 
