@@ -14,6 +14,7 @@ import io.tidewater.testkit.Slow;
 import io.tidewater.testkit.TestNodes;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -77,6 +78,58 @@ class StallTest extends OnEachVersion {
                 rig.stopCapture();
             }
         }
+    }
+
+    @Test
+    void aNodeThatIsCutOffInALocksQueueDoesNotKeepTheLock() throws Exception {
+        assumeTrue(version == 15, "It waits for 15 seconds, and the version plays no part.");
+        try (var relay = new Relay(postgres.port());
+                var slow = new OpenSession(rig)) {
+            startThrough(relay);
+            rig.settled();
+            slow.run("CREATE TABLE slow ()");
+            rig.sql("CREATE TABLE late (id int PRIMARY KEY)");
+            String waiter = awaitSession("wait_event = 'relation' AND query ~ '^ *LOCK TABLE' AND backend_xmin IS NULL"
+                    + " AND clock_timestamp() > query_start + interval '1s'");
+            relay.freezeAt(""); // New connections too, on which capture would end the session itself.
+            relay.freeze(false);
+            slow.run("COMMIT");
+
+            assertEnds(waiter, relay);
+        }
+    }
+
+    @Test
+    void aNodeThatIsCutOffWhileItReadsPrivilegesDoesNotKeepItsTransaction() throws IOException {
+        assumeTrue(version == 18, "It waits for 15 seconds, and the version plays no part.");
+        try (var relay = new Relay(postgres.port())) {
+            startThrough(relay);
+            rig.settled();
+            relay.freezeAt("REPEATABLE READ READ ONLY");
+            rig.sql("GRANT SELECT ON t TO PUBLIC");
+
+            assertEnds(
+                    awaitSession("state = 'idle in transaction' AND clock_timestamp() > state_change + interval '1s'"),
+                    relay);
+        }
+    }
+
+    /** Returns a query that finds the session's present transaction. */
+    private String awaitSession(String condition) {
+        List<String> found = new ArrayList<>();
+        Eventually.until("a session has " + condition, () -> found.addAll(rig.query("""
+                SELECT format('SELECT pid FROM pg_stat_activity WHERE pid = %s AND xact_start = %L', pid, xact_start)
+                FROM pg_stat_activity WHERE datname = current_database() AND\s""" + condition)));
+        return found.getFirst();
+    }
+
+    private void assertEnds(String transaction, Relay relay) throws IOException {
+        try (relay) {
+            Eventually.until(
+                    "PostgreSQL ends the transaction",
+                    () -> rig.query(transaction).isEmpty());
+        }
+        rig.stopCapture();
     }
 
     private void startThrough(Relay relay) {

@@ -20,6 +20,13 @@ import org.postgresql.util.HostSpec;
 
 /** One connection, which throws {@link DatabaseException}. In its SQL, {@code @mirror@} is the mirror's name. */
 public final class SourceConnection implements AutoCloseable {
+    /**
+     * For a connection whose transactions take several round trips. It keeps a node that freezes or is cut off from holding
+     * its snapshot and locks.
+     */
+    public static final String END_WHEN_ABANDONED =
+            "SET idle_in_transaction_session_timeout = '15s'; SET tcp_user_timeout = '15s'";
+
     /** Reads the current row. */
     public interface RowMapper<T> {
         T map(ResultSet row) throws SQLException;

@@ -23,10 +23,9 @@ import org.postgresql.copy.CopyOut;
  * ever prepared here, so the code leaves nothing behind for a later statement. Not thread-safe.
  */
 public final class OwnerSession implements AutoCloseable {
-    /** The limits keep a capture node that freezes or is cut off from holding its snapshot and lock. */
     private static final String SETTINGS = """
             SET enable_seqscan = off; SET max_parallel_workers_per_gather = 0; SET constraint_exclusion = off;
-            SET work_mem = '32MB'; SET idle_in_transaction_session_timeout = '15s'; SET tcp_user_timeout = '15s'""";
+            SET work_mem = '32MB';""" + SourceConnection.END_WHEN_ABANDONED;
 
     /** A table, a column or a schema is unknown. */
     private static final Set<String> MISSING_NAMES = Set.of("42P01", "42703", "3F000");
