@@ -18,10 +18,12 @@ import io.tidewater.scan.snapshot.Snapshot;
 import io.tidewater.table.access.Grants;
 import io.tidewater.table.access.PresentTables;
 import io.tidewater.table.access.Rights;
+import io.tidewater.table.access.RoleRights;
 import io.tidewater.table.access.SourceAccess;
 import io.tidewater.table.schema.Attributes;
 import io.tidewater.table.schema.SourceFunction;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -139,10 +141,7 @@ final class Coexistence {
         }
         if (changes.stream().noneMatch(Change::decidesRows)) {
             SourceAccess record = RECORDS.get(read.database());
-            var former = new Rights(
-                    grantsAt(read, rights),
-                    record,
-                    rights.role().flatMap(role -> record.role(role.role().name())));
+            var former = new Rights(grantsAt(read, rights), record, formerRole(rights, record));
             if (gaveTheSame(former, isSameUnder)
                     && search.apply(new Redefinitions(former, then, then)).isEmpty()) {
                 return;
@@ -150,6 +149,24 @@ final class Coexistence {
         }
         throw Denials.redefined(
                 changes.getFirst().what(), !reads.isPinned() || changes.stream().allMatch(Change::isAhead));
+    }
+
+    /** The session's role in an earlier record, if the user could take it then. */
+    private Optional<RoleRights> formerRole(Rights rights, SourceAccess then) {
+        SourceAccess now = rights.access();
+        boolean isOwner = shared.users().grantsOf(user).get().owner();
+        Optional<RoleRights> own = now.role(user).flatMap(role -> sameRole(role, now, then));
+        return rights.role()
+                .flatMap(role -> sameRole(role, now, then))
+                .filter(taken -> isOwner
+                        || own.filter(it -> it.maySetRole(taken.role().oid())).isPresent());
+    }
+
+    /** Across a restore or a dump, only its name tells a role. */
+    private static Optional<RoleRights> sameRole(RoleRights role, SourceAccess now, SourceAccess then) {
+        return then.role(role.role().name())
+                .filter(earlier -> earlier.role().oid() == role.role().oid()
+                        || !then.identity().equals(now.identity()));
     }
 
     private static boolean gaveTheSame(Rights former, Predicate<Rights> isSameUnder) {

@@ -252,16 +252,31 @@ public final class Redefinitions {
 
     /** A stored value keeps the fields that its type has dropped since. Types are described late, so {@code live} cannot vouch for one. */
     private void checkFields(Relation relation, TableSchema table, long oid) {
-        Optional<ObjectOutline> dropped = (record.isDropped(Kind.RELATION, oid)
-                        ? record.named(Kind.RELATION_OUTLINE, table.namespace(), table.name())
-                        : Optional.of(oid))
-                .flatMap(now -> record.outline(Kind.DROPPED_FIELDS, now));
-        if (dropped.isPresent()
-                && table.sourceColumns().stream()
-                        .anyMatch(column -> SqlType.of(column.type()).scalar().identity() instanceof UserType type
-                                && !type.isEnum()
-                                && isScanned(relation, column))) {
+        List<Column> used = table.sourceColumns().stream()
+                .filter(column -> SqlType.of(column.type()).scalar().identity() instanceof UserType type
+                        && !type.isEnum()
+                        && isScanned(relation, column))
+                .toList();
+        if (used.isEmpty()) {
+            return;
+        }
+        boolean isReplaced = record.isDropped(Kind.RELATION, oid);
+        Optional<Long> meant =
+                isReplaced ? record.named(Kind.RELATION_OUTLINE, table.namespace(), table.name()) : Optional.of(oid);
+        Optional<ObjectOutline> dropped = meant.flatMap(now -> record.outline(Kind.DROPPED_FIELDS, now));
+        if (dropped.isPresent()) {
             note("a column's type in table", table.name(), standing(dropped, () -> false), false);
+        }
+        // The record tells nothing of a type that the column no longer has.
+        if (live.position > then.position) {
+            List<Column> present = meant.flatMap(now -> live.namespace.views().table(now))
+                    .map(TableSchema::sourceColumns)
+                    .orElse(List.of());
+            boolean keepTypes = used.stream()
+                    .allMatch(column -> present.stream()
+                            .anyMatch(now -> now.type().equals(column.type())
+                                    && (isReplaced ? now.name().equals(column.name()) : now.id() == column.id())));
+            note("a column's type in table", table.name(), Standing.of(keepTypes), false);
         }
     }
 

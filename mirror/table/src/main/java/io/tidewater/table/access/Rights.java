@@ -105,8 +105,11 @@ public record Rights(Grants grants, SourceAccess access, Optional<RoleRights> ro
     public Optional<Denial> denial(Target target, Use use) {
         if (grants.owner()) {
             return Optional.empty();
-        } else if (!isGranted(target, use)) {
+        } else if (!isGranted(target, target.schema(), use)) {
             return Optional.of(new Denial.NotGranted());
+        } else if (!isGranted(target, recordedSchemaOf(target), use)) {
+            // It has moved, and either the read or the record may be the older one.
+            return Optional.of(new Denial.Unknown());
         } else if (lackTheirRole()) {
             return Optional.of(new Denial.NoRole(Optional.empty()));
         } else if (isUnrestricted(target)) {
@@ -158,10 +161,18 @@ public record Rights(Grants grants, SourceAccess access, Optional<RoleRights> ro
                 || ruleOf(target).stream().allMatch(relation -> role.get().mayUseSchema(relation.schema()));
     }
 
-    private boolean isGranted(Target target, Use use) {
+    private String recordedSchemaOf(Target target) {
+        return target.oid()
+                .flatMap(access::relation)
+                .map(relation -> access.schemas().get(relation.schema()))
+                .map(SourceAccess.Schema::name)
+                .orElse(target.schema());
+    }
+
+    private boolean isGranted(Target target, String schema, Use use) {
         return use == Use.FEED
-                ? grants.feeds().contains(target.id(), target.schema())
-                : grants.asSource() || grants.tables().contains(target.id(), target.schema());
+                ? grants.feeds().contains(target.id(), schema)
+                : grants.asSource() || grants.tables().contains(target.id(), schema);
     }
 
     private boolean isUnrestricted(Target target) {

@@ -238,6 +238,46 @@ class AsOfIT {
         }
     }
 
+    @Test
+    void aTableThatLeavesAGrantedSchemaTakesItsPastAlong() throws SQLException {
+        update(source, "CREATE SCHEMA lobby; CREATE SCHEMA attic; CREATE TABLE lobby.pay (n int PRIMARY KEY)");
+        cluster.awaitPostgres();
+        try (Connection guest = cluster.newUser("guest", "--schema", "lobby")) {
+            assertThat(rows(guest, "TABLE lobby.pay")).isEmpty();
+            String before = positionAfter("INSERT INTO lobby.pay VALUES (9)");
+            cluster.awaitPostgres();
+            assertThat(asOf(guest, before, "TABLE lobby.pay")).containsExactly("9");
+            update(source, "ALTER TABLE lobby.pay SET SCHEMA attic");
+            cluster.awaitPostgres();
+
+            assertThat(Outcomes.outcome(guest, "TABLE lobby.pay")).isEqualTo("55000");
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            joiner | joiner_team | joiner_team | ALTER TABLE joiner DROP c; GRANT joiner_team TO joiner
+            heir | heir | NONE | ALTER TABLE heir DROP c; DROP OWNED BY heir; DROP ROLE heir; CREATE ROLE heir LOGIN
+            recast | recast_team | NONE | ALTER TYPE recast_card DROP ATTRIBUTE pin; ALTER TABLE recast ALTER c TYPE jsonb USING to_jsonb(c)
+            """)
+    void aLaterRightOpensNothingThatWasDroppedBeforeIt(String name, String reader, String role, String migration)
+            throws SQLException {
+        update(source, """
+                CREATE ROLE %1$s LOGIN; CREATE ROLE %1$s_team; CREATE TYPE %1$s_card AS (holder int, pin int);
+                CREATE TABLE %1$s (id int PRIMARY KEY, c %1$s_card); GRANT SELECT ON %1$s TO %2$s""".formatted(name, reader));
+        cluster.awaitPostgres();
+        String before = positionAfter("INSERT INTO %s VALUES (1, (1, 9))".formatted(name));
+        cluster.awaitPostgres();
+        update(source, "%s; GRANT SELECT ON %2$s TO %2$s".formatted(migration, name));
+        cluster.awaitPostgres();
+        try (Connection user = cluster.newUser(name, "--as-source")) {
+            update(user, "SET ROLE " + role);
+
+            assertThat(asOf(user, before, "SELECT id FROM " + name)).containsExactly("1");
+            assertThatThrownBy(() -> rows(user, "TABLE " + name)).hasMessageContaining("has been changed");
+        }
+    }
+
     /** Comes last, since it has everything copied and described again. */
     @Test
     @Order(Integer.MAX_VALUE)
