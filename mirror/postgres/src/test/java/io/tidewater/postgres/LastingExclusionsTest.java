@@ -23,6 +23,7 @@ import io.tidewater.postgres.schema.MirrorCatalog;
 import io.tidewater.table.schema.Attributes;
 import io.tidewater.table.schema.ChoiceMarks;
 import io.tidewater.testkit.Eventually;
+import io.tidewater.testkit.KnownBug;
 import io.tidewater.testkit.Slow;
 import io.tidewater.testkit.TestNodes;
 import java.io.IOException;
@@ -113,6 +114,19 @@ class LastingExclusionsTest extends OnEachVersion {
         rig.sql("ALTER TABLE cards ATTACH PARTITION card DEFAULT");
         assertThat(ChoiceMarks.mayHaveExcluded(before, rig.settled().database()))
                 .isTrue();
+    }
+
+    @Test
+    @KnownBug(value = "A table that is made unlogged counts as newly excluded", failsWith = "counts as excluded")
+    void makingATableUnloggedIsNoExclusion() {
+        rig.sql("CREATE TABLE cards (id int PRIMARY KEY, pin int); CREATE TABLE scratch (id int PRIMARY KEY)");
+        rig.set("source.exclude_columns", "cards.pin");
+        rig.start();
+        Attributes before = rig.settled().database();
+        rig.sql("ALTER TABLE scratch SET UNLOGGED");
+        assertThat(ChoiceMarks.mayHaveExcluded(before, rig.settled().database()))
+                .as("counts as excluded")
+                .isFalse();
     }
 
     @Test
