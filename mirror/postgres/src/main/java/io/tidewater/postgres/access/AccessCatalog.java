@@ -95,11 +95,11 @@ record AccessCatalog(
               'superuser', rolsuper, 'bypasses_row_security', rolbypassrls, 'inherits', rolinherit, 'can_log_in', rolcanlogin,
               'has_had_login', rolcanlogin, 'has_expired', %s, 'may_connect', has_database_privilege(r.oid, d.oid, 'CONNECT') IS TRUE,
               'connection_limit', rolconnlimit, 'settings', %s, 'memberships', ARRAY(
-                SELECT json_build_object('role', role, 'inherit', bool_or(inherit), 'set', bool_or(set)) FROM (
+                SELECT json_build_object('role', role, 'inherit', inherit, 'set', set) FROM (
                   SELECT roleid::bigint, coalesce((to_json(m) ->> 'inherit_option')::boolean, rolinherit),
                     coalesce((to_json(m) ->> 'set_option')::boolean, true) FROM pg_auth_members m WHERE member = r.oid
                   UNION ALL SELECT 'pg_database_owner'::regrole::bigint, rolinherit OR current_setting('server_version_num')::int >= 160000, true
-                  WHERE datdba = r.oid) granted(role, inherit, set) GROUP BY role ORDER BY role))
+                  WHERE datdba = r.oid) granted(role, inherit, set) ORDER BY role, inherit, set))
             FROM pg_roles r, %s d""".formatted(HAS_EXPIRED, SETTINGS_OF.formatted("r.oid"), THIS_DATABASE);
 
     private static final String SETTINGS =

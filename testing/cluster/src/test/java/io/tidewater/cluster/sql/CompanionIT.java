@@ -229,7 +229,6 @@ class CompanionIT {
     }
 
     @Test
-    @KnownBug(value = "The grants of one membership are merged", failsWith = "twice_granted")
     void aPolicyCountsEachGrantOfAMembership() throws SQLException {
         aTenantGetsWhatItsRoleGetsAtTheSource("TABLE twice_granted");
     }
