@@ -13,3 +13,5 @@
 **Cost.** Such a role's `pg_dump` gives the columns that it may read, where PostgreSQL's fails.
 
 **Still open.** The texts of policies, views and open generated columns are shown whole. Each belongs to an object that the role may use, and tools need them.
+
+**Expected to fail.** `SourceRolesIT.norDoesTheTextOfADefinition`.

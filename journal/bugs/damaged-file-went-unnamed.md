@@ -11,3 +11,5 @@
 **Tests.** `LostFilesTest.aFileThatAReaderSuspectsIsReportedWhileItIsDamaged` and `changesThatAreDamagedBeforeTheirMergeCountAsLost`, and `MirrorFollowerTest.aDamagedObjectFailsTheReadUntilItIsRepaired`.
 
 **What stays.** Only data files are examined, and only once a query has met the damage.
+
+**Expected to fail.** `LostFilesTest.soIsAListOfDeletedRows` and `ServedFilesTest.damageThatADownloadMeetsIsReported`.

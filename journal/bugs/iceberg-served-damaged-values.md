@@ -13,3 +13,5 @@
 **Cost.** One read of each file's index, and up to two more reads for a range that cuts chunks. It was not timed.
 
 **Left.** The standard footer has no checksum, and signed requests do not pass through the query node.
+
+**Expected to fail.** `ServedFilesTest.norIsADamagedFooter`.

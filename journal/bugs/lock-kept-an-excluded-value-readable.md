@@ -13,3 +13,5 @@
 **Cost.** Until its new description has come, `SELECT *` of such a table gets `42501`.
 
 **Still open.** The values reach the bucket until the lock is free, and `up` waits as long. Ending the holder's session is not Tidewater's to do.
+
+**Expected to fail.** `LastingExclusionsTest.aLockKeepsNoNewlyExcludedValueFlowingToTheBucket`. A lock on another table is enough.

@@ -13,3 +13,5 @@
 **Left.** If both records are destroyed and the old name is in use again, nothing tells this from a new mirror. The fix has no cost.
 
 **Tried to break it.** On 15 and 18, a mirror made by 0.3.0 had its excluded column and table renamed, and its bucket emptied. The column was renamed once more, and the slot dropped as the error says. Nothing excluded appeared.
+
+**Expected to fail.** `LastingExclusionsTest.aRenamedColumnOutlastsTheLossOfBothRecords`.

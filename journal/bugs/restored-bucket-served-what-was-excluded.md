@@ -8,8 +8,10 @@
 
 **Fix.** Capture first publishes one commit that says so (`Superseded`). It knows from the nodes' folders, from its trace in the database, or from a slot that is past the bucket. A query node also compares the bucket with its own folder, which needs no capture. `RestoreGuard` then refuses all positions of that bucket, in `live`, `applied`, the past and Iceberg.
 
-**Test.** `RestoreIT.aBucketThatWentBackIsNotServedUntilTheNewCopyIsDone`.
+**Test.** `RestoredBucketIT`.
 
 **Cost.** The mirror is closed for that copy. So it is if someone advances the slot while capture is down.
 
 **What stays.** A query node without its folder cannot tell until capture has started.
+
+**Expected to fail.** `RestoredBucketIT.norByOneWithoutItsFolderWhileCaptureIsDown`.

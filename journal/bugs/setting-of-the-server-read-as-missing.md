@@ -13,3 +13,5 @@
 **Cost.** One more polled query, which rests twenty times as long as it works.
 
 **Still open.** A computed name is never asked for, and a new one only at the next poll. Refusing every name that has not been asked for would close each new policy for seconds, and computed names for good.
+
+**Expected to fail.** `AccessRecordTest.aSettingOfTheServerIsKnownThoughItsNameIsComputed`.

@@ -13,3 +13,5 @@
 **Test.** `HistoryTest.aSwitchoverLeavesNoSlotThatNothingMoves`.
 
 **Limit.** Capture cannot reach a host that the source's address does not name.
+
+**Expected to fail.** `UnreachedServerTest.aSwitchoverLeavesNoUnnoticedSlotOnAHostThatTheAddressDoesNotName`.

@@ -9,8 +9,10 @@ import io.tidewater.table.codec.CorruptDataException;
 import io.tidewater.table.metalog.SchemaChange;
 import io.tidewater.table.parquet.DataFile;
 import io.tidewater.table.parquet.MissingFileException;
+import io.tidewater.table.state.Extent;
 import io.tidewater.table.state.LostTables;
 import io.tidewater.table.state.SuspectObjects;
+import io.tidewater.testkit.KnownBug;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -80,6 +82,25 @@ class LostFilesTest {
     }
 
     @Test
+    @KnownBug(value = "Only data files are examined for damage", failsWith = "the problems")
+    void soIsAListOfDeletedRows() {
+        for (int round = 0; round < 3; round++) {
+            trade();
+            mirror.round();
+        }
+        Extent list = mirror.state().table(1).files().values().stream()
+                .flatMap(file -> file.deletes().stored().stream())
+                .findFirst()
+                .orElseThrow()
+                .extent();
+        flip(list.object(), list.offset() + 1);
+
+        new SuspectObjects(mirror.clock, mirror.objects).add(list.object());
+
+        assertThat(check()).as("the problems").anyMatch(problem -> problem.contains("damaged " + list.object()));
+    }
+
+    @Test
     void changesThatAreDamagedBeforeTheirMergeCountAsLost() {
         trade();
         flip(mirror.batches.last().tables().getFirst().segments().getFirst().file(), 10);
@@ -91,10 +112,14 @@ class LostFilesTest {
     }
 
     private void flip(DataFile file, int place) {
-        byte[] bytes = mirror.objects.get(file.object()).orElseThrow().clone();
-        bytes[(int) file.offset() + place] ^= 1;
-        mirror.objects.delete(file.object());
-        mirror.objects.create(file.object(), bytes);
+        flip(file.object(), file.offset() + place);
+    }
+
+    private void flip(String object, long place) {
+        byte[] bytes = mirror.objects.get(object).orElseThrow().clone();
+        bytes[(int) place] ^= 1;
+        mirror.objects.delete(object);
+        mirror.objects.create(object, bytes);
     }
 
     @Test

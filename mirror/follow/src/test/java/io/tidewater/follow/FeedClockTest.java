@@ -1,7 +1,9 @@
 package io.tidewater.follow;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.tidewater.base.Position;
 import io.tidewater.scan.ScanRequest;
@@ -15,20 +17,27 @@ import io.tidewater.table.schema.Column;
 import io.tidewater.table.schema.ColumnType;
 import io.tidewater.table.schema.TableSchema;
 import io.tidewater.table.schema.Value;
+import io.tidewater.testkit.KnownBug;
 import io.tidewater.testkit.SeededEnvironment;
 import java.time.Duration;
 import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 class FeedClockTest {
-    @Test
-    void aReaderByTimeCannotGoOnFromATimeThatTheClockPassedTwice() {
-        var environment = new SeededEnvironment(1);
-        var written = new WrittenMirror(environment);
-        var node = new MirrorFollower(
-                environment, written.store, written.id, FollowerOptions.inMemory(1 << 20, Duration.ofMinutes(15)));
+    private final SeededEnvironment environment = new SeededEnvironment(1);
+    private final WrittenMirror written = new WrittenMirror(environment);
+    private final MirrorFollower node = new MirrorFollower(
+            environment, written.store, written.id, FollowerOptions.inMemory(1 << 20, Duration.ofMinutes(15)));
+
+    @BeforeEach
+    void defineTable() {
         var key = new Column(1, "n", ColumnType.of(ColumnType.Kind.BIGINT), false);
         written.define(new TableSchema(1, 1, "public", "t", List.of(key), List.of(1), Attributes.NONE));
+    }
+
+    @Test
+    void aReaderByTimeCannotGoOnFromATimeThatTheClockPassedTwice() {
         written.describe(AttributeChange.between(
                 Attributes.NONE, ClockFall.attributesOf(List.of(new ClockFall(new Position(2), 100, 200, 300)))));
         written.publish(0);
@@ -46,6 +55,24 @@ class FeedClockTest {
                 Filter.and(after(ChangeColumns.COMMIT_TIME, 150), after(ChangeColumns.POSITION, 1)))) {
             assertThatCode(() -> snapshot.plan(feed(safe))).doesNotThrowAnyException();
         }
+    }
+
+    /** Here a commit's time equals its position. */
+    @Test
+    @KnownBug(value = "Skipped positions have no times", failsWith = "the read by time")
+    void norFromTheTimeOfACommitThatARestoreHasLost() {
+        written.publish(0);
+        written.skip(1000);
+        written.publish(0);
+        node.step();
+
+        Snapshot snapshot = node.latest(Database.LIVE).orElseThrow();
+
+        assertThatThrownBy(() -> snapshot.plan(feed(after(ChangeColumns.POSITION, 500))))
+                .hasMessageContaining("restore");
+        assertThat(catchThrowable(() -> snapshot.plan(feed(after(ChangeColumns.COMMIT_TIME, 500)))))
+                .as("the read by time")
+                .hasMessageContaining("restore");
     }
 
     private static Filter after(Column column, long value) {

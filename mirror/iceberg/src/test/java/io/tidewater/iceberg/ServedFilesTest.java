@@ -1,5 +1,6 @@
 package io.tidewater.iceberg;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -14,9 +15,11 @@ import io.tidewater.table.parquet.ParquetWriter;
 import io.tidewater.table.schema.Column;
 import io.tidewater.table.schema.ColumnType;
 import io.tidewater.table.schema.TableSchema;
+import io.tidewater.table.state.SuspectObjects;
 import io.tidewater.table.vector.BytesVector;
 import io.tidewater.table.vector.LongVector;
 import io.tidewater.table.vector.RowBlock;
+import io.tidewater.testkit.KnownBug;
 import io.tidewater.testkit.SeededEnvironment;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -57,6 +60,34 @@ class ServedFilesTest {
 
         try (TestCatalog catalog = serving(file)) {
             assertThat(catalog.download(catalog.load("t")).statusCode()).isGreaterThanOrEqualTo(500);
+        }
+    }
+
+    @Test
+    @KnownBug(value = "The standard footer has no checksum", failsWith = "the status of a damaged footer")
+    void norIsADamagedFooter() throws Exception {
+        EncodedFile file = file();
+        file.bytes()[new String(file.bytes(), ISO_8859_1).lastIndexOf("org")] ^= 1;
+        assertThat(WideDecimalsTest.footer(file.bytes())).isNotEqualTo(WideDecimalsTest.footer(file().bytes()));
+
+        try (TestCatalog catalog = serving(file)) {
+            assertThat(catalog.download(catalog.load("t")).statusCode())
+                    .as("the status of a damaged footer")
+                    .isGreaterThanOrEqualTo(500);
+        }
+    }
+
+    @Test
+    @KnownBug(value = "Only queries tell apply of damage", failsWith = "the suspect objects")
+    void damageThatADownloadMeetsIsReported() throws Exception {
+        EncodedFile file = file();
+        file.bytes()[1000] ^= 1;
+
+        try (TestCatalog catalog = serving(file)) {
+            assertThat(catalog.download(catalog.load("t")).statusCode()).isGreaterThanOrEqualTo(500);
+            assertThat(new SuspectObjects(catalog.context.environment(), catalog.store).all())
+                    .as("the suspect objects")
+                    .hasSize(1);
         }
     }
 

@@ -12,6 +12,9 @@ import io.tidewater.table.metalog.SchemaChange;
 import io.tidewater.table.parquet.DataFile;
 import io.tidewater.table.parquet.EncodedFile;
 import io.tidewater.table.parquet.ParquetWriter;
+import io.tidewater.table.schema.AttributeChange;
+import io.tidewater.table.schema.Attributes;
+import io.tidewater.table.schema.ClockFall;
 import io.tidewater.table.schema.Column;
 import io.tidewater.table.schema.ColumnType;
 import io.tidewater.table.schema.SkippedPositions;
@@ -162,6 +165,20 @@ class ServedTablesTest {
         return table.metadata()
                 .requiredAt("/snapshots/0/summary/total-data-files")
                 .asLong();
+    }
+
+    @Test
+    @KnownBug(value = "No file stands for a step back of the clock", failsWith = "the file that stops a reader by time")
+    void norByTimeAcrossAStepBackOfTheClock() throws Exception {
+        var fall = new ClockFall(new Position(2), 10_000_000, 70_000_000, 70_000_000);
+        try (TestCatalog catalog = serving(file())) {
+            catalog.applySecondPosition(List.of(new SchemaChange.OfDatabase(
+                    fall.position(), AttributeChange.between(Attributes.NONE, ClockFall.attributesOf(List.of(fall))))));
+
+            assertThat(new String(catalog.download(catalog.load("t$changes")).body(), UTF_8))
+                    .as("the file that stops a reader by time")
+                    .contains("EntriesAreMissing");
+        }
     }
 
     @Test

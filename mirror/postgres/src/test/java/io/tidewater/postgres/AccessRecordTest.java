@@ -15,6 +15,7 @@ import io.tidewater.table.access.RoleRights;
 import io.tidewater.table.access.Selection;
 import io.tidewater.table.access.SourceAccess;
 import io.tidewater.table.schema.Attributes;
+import io.tidewater.table.schema.SessionDefaults;
 import io.tidewater.table.schema.SourceView;
 import io.tidewater.table.schema.TableSchema;
 import io.tidewater.testkit.Eventually;
@@ -201,6 +202,30 @@ class AccessRecordTest extends OnEachVersion {
                     ZoneDatabase.BUILT_IN);
             assertThat(session.known("app.unit")).isEqualTo("all");
             assertThatThrownBy(() -> session.known("app.region", true)).hasMessageContaining("unknown here");
+        }
+    }
+
+    @Test
+    @KnownBug(value = "The server is asked only for settings that a literal names", failsWith = "the server's settings")
+    void aSettingOfTheServerIsKnownThoughItsNameIsComputed() {
+        rig.sql("SET app.computed = ''", "ALTER SYSTEM SET app.computed = 'on'", "SELECT pg_reload_conf()");
+        try {
+            Eventually.until("the server has it", () -> {
+                rig.sql("RESET app.computed");
+                return rig.query("SHOW app.computed").contains("on");
+            });
+            rig.sql("CREATE VIEW computed AS SELECT current_setting('app' || '.' || 'computed', true)");
+            Roles.install(rig, false);
+            rig.startCapture();
+            Eventually.until("capture serves", () -> rig.report().serving());
+
+            assertThat(SessionDefaults.of(rig.settled().database())
+                            .orElseThrow()
+                            .server())
+                    .as("the server's settings")
+                    .containsEntry("app.computed", "on");
+        } finally {
+            rig.sql("ALTER SYSTEM RESET app.computed", "SELECT pg_reload_conf()");
         }
     }
 

@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertAll;
 
 import io.tidewater.postgres.connection.SourceConnection;
 import io.tidewater.postgres.connection.SourceDatabase;
+import io.tidewater.postgres.history.PositionShift;
 import io.tidewater.postgres.slot.SlotState;
 import io.tidewater.scan.snapshot.Snapshot;
 import io.tidewater.table.schema.ClockFall;
@@ -18,6 +19,7 @@ import java.io.IOException;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -131,6 +133,23 @@ class FeedTest extends OnEachVersion {
                 .as("the commit's time")
                 .isGreaterThanOrEqualTo(
                         ((Value.OfLong) FeedReplay.values(mirror, table).getFirst()).number());
+    }
+
+    /** The start of the server in capture's trace stands for the age of a backup. */
+    @Test
+    @KnownBug(value = "A billion positions are skipped for each second", failsWith = "a position that a double holds")
+    void positionsFitADoubleAfterTheRestoreOfAnOldBackup() {
+        rig.install();
+        try (SourceConnection link = SourceDatabase.of(rig.config()).connect()) {
+            link.update(
+                    "SELECT @mirror@.keep('history', jsonb_build_object('server_start', now() - interval '105 days'))");
+
+            long shift = PositionShift.from(rig.endOfLog(), link, Optional.empty(), 0, true);
+
+            assertThat(rig.endOfLog() + shift)
+                    .as("a position that a double holds")
+                    .isLessThan(1L << 53);
+        }
     }
 
     @Test

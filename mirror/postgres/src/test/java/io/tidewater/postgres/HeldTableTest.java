@@ -7,6 +7,7 @@ import io.tidewater.postgres.history.Bookmark;
 import io.tidewater.scan.snapshot.Snapshot;
 import io.tidewater.table.schema.TableSchema;
 import io.tidewater.testkit.Eventually;
+import io.tidewater.testkit.KnownBug;
 import io.tidewater.testkit.Slow;
 import io.tidewater.testkit.TestPostgres;
 import java.io.IOException;
@@ -148,6 +149,24 @@ class HeldTableTest {
         Snapshot mirror = rig.assertMirrored();
         assertThat(FeedReplay.operationsAfter(mirror, MirrorRig.table(mirror, "hits"), held))
                 .containsExactly("delete", "delete", "delete", "insert", "truncate", "insert", "truncate");
+    }
+
+    @Test
+    @KnownBug(
+            value = "Held changes get the position at which their table opens",
+            failsWith = "entries after their commit")
+    void aHeldChangeReachesTheFeedAtThePositionOfItsCommit() {
+        hold("hits", "DELETE FROM hits WHERE n = 1");
+        rig.sql("INSERT INTO hits VALUES (7); INSERT INTO other VALUES (7)");
+        long committed = awaitPosition();
+        reads.complete(null);
+
+        Snapshot mirror = rig.assertMirrored();
+        assertThat(FeedReplay.operationsAfter(mirror, MirrorRig.table(mirror, "other"), committed))
+                .isEmpty();
+        assertThat(FeedReplay.operationsAfter(mirror, MirrorRig.table(mirror, "hits"), committed))
+                .as("entries after their commit")
+                .isEmpty();
     }
 
     @ParameterizedTest

@@ -210,6 +210,25 @@ class LastingExclusionsTest extends OnEachVersion {
         assertThat(contentsOnceServing()).isEqualTo(Map.of("users", ID, "backup", ID, "meanwhile", ID, "doors", ID));
     }
 
+    @Test
+    @KnownBug(value = "Only the bucket and the installation remember a rename", failsWith = "the mirrored values")
+    void aRenamedColumnOutlastsTheLossOfBothRecords() {
+        rig.sql("CREATE TABLE users AS SELECT 1 AS id, 'hidden' AS password");
+        rig.set("source.exclude_columns", "users.password");
+        rig.start();
+        rig.sql("ALTER TABLE users RENAME password TO legacy; ALTER TABLE users ADD password text");
+        assertThat(rig.contents()).isEqualTo(Map.of("users", ID));
+        rig.stopCaptureButKeepItsDisk();
+        rig.restore(Map.of());
+        try (SourceConnection link = SourceDatabase.of(rig.config()).connect()) {
+            Installation.uninstall(link, _ -> {});
+        }
+
+        rig.start();
+
+        assertThat(rig.contents().toString()).as("the mirrored values").doesNotContain("hidden");
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
     void copiesThatAreMadeAfterAMoveByDumpAreWithheld(boolean uninstalls) throws IOException, SQLException {
@@ -402,6 +421,27 @@ class LastingExclusionsTest extends OnEachVersion {
 
         assertThat(rig.contents()).isEqualTo(Map.of("unrelated", List.of(), "users", ID, "later", ID));
         assertThat(awaitsRestart()).isFalse();
+    }
+
+    @Test
+    @KnownBug(value = "A new exclusion waits for locks on tables", failsWith = "the stored values")
+    void aLockKeepsNoNewlyExcludedValueFlowingToTheBucket() throws IOException, SQLException {
+        rig.sql("CREATE TABLE unrelated (id int); CREATE TABLE users (id int PRIMARY KEY, ssn text)");
+        rig.start();
+        rig.settled();
+        rig.stopCapture();
+        rig.set("source.exclude_columns", "users.ssn");
+        try (Connection other = rig.connect()) {
+            other.createStatement().execute("BEGIN; LOCK unrelated");
+            rig.startCapture();
+            Eventually.until(
+                    "capture has taken up the exclusion",
+                    () -> rig.report().serving() || rig.problems().toString().contains("Waiting for a lock"));
+
+            rig.sql("INSERT INTO users VALUES (1, 'hidden')");
+
+            assertThat(rig.contents().toString()).as("the stored values").doesNotContain("hidden");
+        }
     }
 
     @Test

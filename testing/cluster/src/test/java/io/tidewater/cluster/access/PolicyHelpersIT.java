@@ -1,5 +1,6 @@
 package io.tidewater.cluster.access;
 
+import static io.tidewater.cluster.TestCluster.rows;
 import static io.tidewater.cluster.TestCluster.update;
 import static io.tidewater.testkit.tenants.TenantQueries.ask;
 import static io.tidewater.testkit.tenants.TenantQueries.essence;
@@ -254,6 +255,25 @@ class PolicyHelpersIT {
                         "EXISTS (SELECT FROM staff) OR org IN (SELECT @())",
                         "() RETURNS SETOF int LANGUAGE sql AS $$ SELECT current_setting('app.unset')::int $$"))))
                 .allMatch(Reading::isExact);
+    }
+
+    @Test
+    @KnownBug(value = "A policy cannot use what only the companion computes", failsWith = "0A000")
+    void aPolicyMayUseAJsonPath() throws SQLException {
+        assertThat(readUnder(Stream.of(new Policy(
+                        "@(org)",
+                        "(n int) RETURNS bool LANGUAGE sql AS $$ SELECT jsonb_path_match(to_jsonb(n), '$ > 2') $$"))))
+                .allMatch(Reading::isExact);
+    }
+
+    @Test
+    @KnownBug(value = "A setting is read before any row", failsWith = "app.unset")
+    void aMissingSettingThatNoRowAsksForRaisesNothing() throws SQLException {
+        assertThat(
+                        rows(
+                                pool,
+                                "SELECT CASE WHEN n > 5 THEN current_setting('app.unset') ELSE 'no' END FROM generate_series(1, 2) n"))
+                .containsExactly("no", "no");
     }
 
     @Test

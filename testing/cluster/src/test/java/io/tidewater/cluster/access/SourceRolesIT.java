@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidewater.cluster.TestCluster;
 import io.tidewater.testkit.Eventually;
+import io.tidewater.testkit.KnownBug;
 import io.tidewater.testkit.QueryExecutor;
 import io.tidewater.testkit.TestPostgres;
 import java.io.IOException;
@@ -375,6 +376,28 @@ class SourceRolesIT {
             relations.forEach(name -> Eventually.until(
                     "the cursor on %s ends".formatted(name),
                     () -> outcome(mirror, "MOVE 1 IN " + name).equals(DENIED)));
+        }
+    }
+
+    @Test
+    @KnownBug(value = "Any change of a policy ends the results that are open", failsWith = "the next row")
+    void aResultOutlastsAChangeOfPolicyThatTakesNoRowAway() throws SQLException {
+        change("""
+                CREATE ROLE miner LOGIN; CREATE TABLE seams AS SELECT generate_series(1, 9) AS id;
+                ALTER TABLE seams ENABLE ROW LEVEL SECURITY; CREATE POLICY p ON seams USING (id < 10);
+                CREATE TABLE witness AS SELECT generate_series(1, 10000) AS id; GRANT SELECT ON seams, witness TO miner""");
+        try (Connection mirror = new MirrorUser(cluster, "miner", "--as-source").connect("live")) {
+            for (String name : List.of("seams", "witness")) {
+                update(mirror, "DECLARE %s CURSOR WITH HOLD FOR TABLE %1$s ORDER BY 1".formatted(name));
+                assertThat(rows(mirror, "FETCH 1 FROM " + name)).containsExactly("1");
+            }
+
+            update(admin, "ALTER POLICY p ON seams USING (id < 20); REVOKE SELECT ON witness FROM miner");
+            Eventually.until(
+                    "the new rules hold",
+                    () -> outcome(mirror, "MOVE 1 IN witness").equals(DENIED));
+
+            assertThat(outcome(mirror, "FETCH 1 FROM seams")).as("the next row").isEqualTo("[2]");
         }
     }
 
@@ -786,6 +809,33 @@ class SourceRolesIT {
         postgres.client("psql", "-X", "-v", "ON_ERROR_STOP=1", "-f", script, copy);
         assertThat(postgres.client("psql", "-XAt", "-c", "TABLE till.kinds", copy))
                 .isEqualToIgnoringNewLines("1|a");
+    }
+
+    @Test
+    @KnownBug(value = "The texts of definitions are shown whole", failsWith = "the texts of definitions")
+    void norDoesTheTextOfADefinition() throws SQLException {
+        change("""
+                CREATE ROLE skimmer LOGIN;
+                CREATE TABLE awards (id int PRIMARY KEY, bonus int, is_large bool GENERATED ALWAYS AS (bonus > 9) STORED);
+                CREATE POLICY p ON awards USING (bonus > 0); CREATE VIEW awarded AS SELECT id FROM awards WHERE bonus > 0;
+                GRANT SELECT (id, is_large) ON awards TO skimmer; GRANT SELECT ON awarded TO skimmer""");
+        try (Connection mirror = new MirrorUser(cluster, "skimmer", "--as-source").connect("live")) {
+            assertThat(rows(mirror, """
+                    SELECT qual FROM pg_policies WHERE tablename = 'awards'
+                    UNION ALL SELECT definition FROM pg_views WHERE viewname = 'awarded'
+                    UNION ALL SELECT pg_get_expr(adbin, adrelid) FROM pg_attrdef WHERE adrelid = 'awards'::regclass""")).as("the texts of definitions").noneMatch(text -> text.contains("bonus"));
+        }
+    }
+
+    @Test
+    @KnownBug(value = "A row type is known only with its table", failsWith = "22P02")
+    void aColumnSortsThoughItsTypeIsTheRowOfAClosedTable() throws SQLException {
+        change("""
+                CREATE ROLE sorter LOGIN; CREATE TABLE spots (x int, y int); CREATE TABLE visits (id int PRIMARY KEY, spot spots);
+                INSERT INTO visits VALUES (1, '(10,1)'), (2, '(9,1)'); GRANT SELECT ON visits TO sorter""");
+        try (Connection mirror = new MirrorUser(cluster, "sorter", "--as-source").connect("live")) {
+            assertThat(outcome(mirror, "SELECT id FROM visits ORDER BY spot")).isEqualTo("[2, 1]");
+        }
     }
 
     @Test

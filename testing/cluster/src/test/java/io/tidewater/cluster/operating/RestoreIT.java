@@ -13,8 +13,6 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
-import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -40,48 +38,6 @@ class RestoreIT {
             String feed = "SELECT id FROM \"t$changes\" WHERE _position > ";
             assertThat(read(cluster, "live", feed + lost)).isEqualTo("72000");
             assertThat(read(cluster, "live", feed + first)).isEqualTo("[2]");
-        }
-    }
-
-    @Test
-    void aBucketThatWentBackIsNotServedUntilTheNewCopyIsDone() throws Exception {
-        try (TestPostgres postgres = TestPostgres.start(18);
-                Connection source = postgres.connect("postgres")) {
-            update(source, """
-                    CREATE TABLE users (id int PRIMARY KEY, ssn text); INSERT INTO users VALUES (1, 'secret');
-                    CREATE TABLE large (id int PRIMARY KEY); INSERT INTO large SELECT generate_series(1, 100000)""");
-            try (TestCluster cluster = TestCluster.ofPostgres(dir, postgres.url("postgres"))) {
-                Path store = dir.resolve("data/store-1");
-                restartWithCopy(cluster, store, backup, "--set=source.exclude_columns=users.ssn");
-                cluster.awaitPostgres();
-                String users = "SELECT u::text FROM users u";
-                assertThat(read(cluster, "live", users)).isEqualTo("[(1)]");
-                cluster.run("down").succeeded();
-                TestNodes.copyDisk(backup, store);
-
-                // The query node's own folder tells, while capture is down.
-                cluster.run("start", "store-1").succeeded();
-                cluster.run("start", "query-1").succeeded();
-                assertThat(read(cluster, "live", users)).isEqualTo("55000");
-                assertThat(read(cluster, "applied", users)).isEqualTo("55000");
-
-                // With no folder left, the slot tells.
-                cluster.run("down").succeeded();
-                for (String node : List.of("query-1", "apply-1", "capture-1")) {
-                    TestNodes.wipe(dir.resolve("data/" + node));
-                }
-                var up = CompletableFuture.runAsync(
-                        () -> cluster.run("up", "--set=source.copy_rate=5000").succeeded());
-                Eventually.until(
-                        "reads are refused", () -> read(cluster, "live", users).equals("55000"));
-                assertThat(read(cluster, "applied", users)).doesNotContain("secret");
-
-                up.join();
-                Eventually.until(
-                        "the copy is applied",
-                        () -> read(cluster, "applied", users).equals("[(1)]"));
-                assertThat(read(cluster, "live", users)).isEqualTo("[(1)]");
-            }
         }
     }
 
@@ -125,7 +81,7 @@ class RestoreIT {
         }
     }
 
-    private static void restartWithCopy(TestCluster cluster, Path from, Path to, String... options) throws IOException {
+    static void restartWithCopy(TestCluster cluster, Path from, Path to, String... options) throws IOException {
         cluster.run("down").succeeded();
         TestNodes.copyDisk(from, to);
         cluster.run("up", options).succeeded();
@@ -142,7 +98,7 @@ class RestoreIT {
     }
 
     /** The rows, or the error's code. */
-    private static String read(TestCluster cluster, String database, String query) {
+    static String read(TestCluster cluster, String database, String query) {
         try (Connection mirror = cluster.mirror(database)) {
             return rows(mirror, query).toString();
         } catch (SQLException e) {

@@ -1,0 +1,94 @@
+package io.tidewater.postgres;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidewater.postgres.connection.SourceDatabase;
+import io.tidewater.testkit.Eventually;
+import io.tidewater.testkit.KnownBug;
+import io.tidewater.testkit.Slow;
+import io.tidewater.testkit.TestPostgres;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A standby is promoted, and capture does not reach the server that it had followed. */
+@Timeout(180)
+@Slow
+class UnreachedServerTest {
+    private TestPostgres primary;
+    private TestPostgres standby;
+    private MirrorRig rig;
+    private long history;
+
+    @BeforeEach
+    void mirrorThePrimary(@TempDir Path folder) throws IOException, SQLException {
+        primary = TestPostgres.start(18, "hot_standby_feedback = on", "wal_keep_size = 128MB");
+        rig = new MirrorRig(primary, folder);
+        rig.sql("CREATE TABLE t (id int PRIMARY KEY)");
+        rig.start();
+        history = rig.history();
+        rig.stopCapture();
+        standby = primary.baseBackup("--write-recovery-conf", "--create-slot", "--slot=standby");
+        standby.start();
+        Eventually.until(
+                "the standby follows",
+                () -> rig.query("SELECT state FROM pg_stat_replication WHERE application_name = 'walreceiver'")
+                        .contains("streaming"));
+    }
+
+    @AfterEach
+    void stop() throws IOException {
+        try (TestPostgres _ = primary;
+                TestPostgres _ = standby) {
+            rig.stopCapture();
+        }
+    }
+
+    @Test
+    @KnownBug(value = "A trial beside a silent primary looks like a failover", failsWith = "the primary's history")
+    void aTrialIsNotFollowedThoughCaptureReadNothingAfterItsPromotion() {
+        standby.promote();
+        rig.sql("INSERT INTO t VALUES (1)");
+        primary.stop();
+        rig.set("source.url", rig.url().replace("@", "@127.0.0.1:%d,".formatted(standby.port())));
+
+        rig.startCapture();
+
+        Eventually.until(
+                "capture has judged it",
+                () -> rig.history() != history || rig.problems().toString().contains("took writes beside the primary"));
+        assertThat(rig.history()).as("the primary's history").isEqualTo(history);
+    }
+
+    /** A standby that synchronizes slots gets no grace. */
+    @Test
+    @KnownBug(value = "Capture looks only at the hosts that its address names", failsWith = "the slot is gone or named")
+    void aSwitchoverLeavesNoUnnoticedSlotOnAHostThatTheAddressDoesNotName() throws IOException, SQLException {
+        primary.stop();
+        standby.promote();
+        rig.moveTo(standby);
+        rig.set("source.url", rig.url());
+        rig.sql("SELECT pg_create_physical_replication_slot('former', true)");
+        primary.configure("primary_slot_name = 'former'", "sync_replication_slots = on");
+        primary.startAsStandbyOf(standby);
+
+        rig.startCapture();
+
+        Eventually.until("the successor is copied", () -> rig.history() != history);
+        rig.assertMirrored();
+        String slot = SourceDatabase.of(rig.config()).name();
+        String left = primary.client(
+                "psql",
+                "-XAtc",
+                "SELECT slot_name FROM pg_replication_slots WHERE NOT synced",
+                primary.url("postgres"));
+        assertThat(!left.contains(slot) || rig.problems().toString().contains("keeps log for the slot"))
+                .as("the slot is gone or named")
+                .isTrue();
+    }
+}
