@@ -162,10 +162,13 @@ final class RelationDeclarations {
                         && table.primaryKey().contains(column.id))
                 .map(Attribute::name)
                 .toList();
-        excerpt.order.add(
-                name,
-                Collections.disjoint(key, closed) ? key : List.of(),
-                attributes.stream().collect(toMap(Attribute::name, Attribute::type)));
+        boolean mayHaveOwnOrder = relation instanceof Relation.SourceView || relation instanceof Relation.OwnView;
+        if (!mayHaveOwnOrder) {
+            excerpt.order.add(
+                    name,
+                    Collections.disjoint(key, closed) ? key : List.of(),
+                    attributes.stream().collect(toMap(Attribute::name, Attribute::type)));
+        }
         String sql = """
                 CREATE FOREIGN TABLE %1$s (%2$s) SERVER mirror OPTIONS (schema_name %3$s, table_name %4$s);
                 CREATE VIEW %5$s WITH (security_barrier) AS TABLE %1$s %6$s;

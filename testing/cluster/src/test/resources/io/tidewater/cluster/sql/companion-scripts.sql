@@ -58,5 +58,6 @@ SET tidewater.java_rows = 0 ;; SELECT count(CASE WHEN left(code::text, 1) < 'a' 
 SELECT id, CASE WHEN paid THEN at ELSE 'infinity' END - '2024-01-01Z' FROM orders WHERE id < 3 ORDER BY 1 ;; SELECT 'infinity'::timestamp - '2020-01-01' ;; SELECT 'infinity'::date - '2020-01-01'::date
 SELECT o.count FROM orders o ;; SELECT (o).to_jsonb FROM orders o WHERE id = 1 ;; SELECT o.nothing FROM orders o ;; SELECT o.lower FROM orders o
 SELECT place, sum(height), stddev(height), hashtext('') FROM tides GROUP BY 1 ORDER BY 1
+SELECT sum(id), hashtext('') FROM (TABLE highest_tides LIMIT 10) t
 SET search_path = public, ext ;; SELECT round(earth_distance(ll_to_earth(id, 0), ll_to_earth(0, 0))) FROM customers ORDER BY 1
 SET app.x = 7 ;; SELECT told('app.x'), told('app.y')
