@@ -140,6 +140,8 @@ class FeedHistoryIT {
                 "INSERT INTO readers VALUES ('late', %d, now() - interval '1 hour'), ('prompt', %d, now())"
                         .formatted(behind, current),
                 "DROP TABLE jobs; CREATE TABLE jobs (id int PRIMARY KEY); INSERT INTO jobs VALUES (9)");
+        // Autovacuum can add megabytes to the log at any time.
+        long span = position() - behind;
 
         for (String form : List.of(
                 "SELECT id FROM FEED WHERE _position > (SELECT last READER)",
@@ -153,7 +155,8 @@ class FeedHistoryIT {
                 "SELECT id FROM FEED WHERE extract(epoch FROM _commit_time) > (SELECT extract(epoch FROM at) READER)",
                 "SELECT id FROM FEED WHERE (_position > (SELECT last READER)) IS TRUE",
                 "SELECT id FROM (SELECT 2 * _position p, id FROM FEED GROUP BY 1, 2) f WHERE p > (SELECT 2 * last READER)",
-                "SELECT id FROM FEED WHERE _position IN (SELECT last + n FROM (SELECT last READER) r, generate_series(1, 900000) n)",
+                "SELECT id FROM FEED WHERE _position IN (SELECT last + n FROM (SELECT last READER) r, generate_series(1, "
+                        + span + ") n)",
                 "SELECT id FROM FEED WHERE _position > ANY (SELECT last READER)",
                 "SELECT id FROM FEED WHERE _position > ANY (ARRAY(SELECT last READER))",
                 "SELECT id FROM FEED WHERE _position > ALL (SELECT (SELECT last READER) UNION ALL SELECT 1)",
@@ -219,7 +222,7 @@ class FeedHistoryIT {
         }
         for (String form : List.of(
                 "> %d AND _commit_time > '2000-01-01' AND _position <= (SELECT max(_position) FROM \"jobs$changes\")",
-                "- 9000000 < %d",
+                "- " + span + " < %d",
                 "NOT IN (SELECT %d FROM readers)",
                 "> %d AND extract(year FROM _commit_time) > 2000")) {
             assertThat(read("live", inserts + form.formatted(current))).as(form).containsExactly("9");
