@@ -13,7 +13,7 @@ A binary array is written an element at a time. What outlives a statement is cha
 
 **Cost.** One statement on a query node may need a third of the heap, where it had 55%. Results with binary arrays are encoded on one thread, as is any result when 24 MB cannot be spared. Several small caches are smaller on heaps under about 8 GB. None of this was timed.
 
-**Left,** all found by reading, and neither reproduced nor tried: a long feed's list of files, a logged row that a lowered `apply.heap` cannot carry, and the open results that end with a worker whose query would not stop.
+**Left,** all found by reading, and neither reproduced nor tried: a logged row that a lowered `apply.heap` cannot carry, and the open results that end with a worker whose query would not stop.
 The descriptions of uncompacted batches borrow from the cache beside the clients, so both at their limits pass the heap by a twentieth.
 
 **Tests.** `ClientsHeapTest`, `SessionLimitsTest`, `PgServerTest.aLargeRowIsCountedUntilItHasLeft` and `QueryHeapIT`.

@@ -1,6 +1,7 @@
 package io.tidewater.scan.view;
 
 import com.google.common.collect.Lists;
+import io.tidewater.base.Work;
 import io.tidewater.scan.cache.BoundedCache;
 import io.tidewater.scan.cache.Storage;
 import io.tidewater.scan.cache.Waits;
@@ -29,7 +30,9 @@ final class CachedPages {
         this.storage = storage;
     }
 
+    /** The statement is charged for them, since it holds them even if the cache lets them go. */
     List<PartTree> read(List<FeedPage> pages) {
+        Work.charge(pages.stream().mapToLong(CachedPages::heapBytes).sum());
         List<PartTree> trees = new ArrayList<>();
         for (List<FeedPage> wave : Lists.partition(pages, READS_AT_ONCE)) {
             trees.addAll(
@@ -48,6 +51,10 @@ final class CachedPages {
         slots.values().removeIf(slot -> !slot.isClaimed());
     }
 
+    private static long heapBytes(FeedPage page) {
+        return (long) HEAP_FOR_EACH_STORED_BYTE * page.extent().length();
+    }
+
     private BoundedCache.Slot<Loaded> slot(FeedPage page) {
         return slots.computeIfAbsent(page.extent(), _ -> storage.memory().newSlot());
     }
@@ -60,7 +67,7 @@ final class CachedPages {
                                 page.decode(storage.fetch(extent.object(), extent.offset(), extent.length())).stream()
                                         .<Part>map(Part.Feed::of)
                                         .toList()),
-                        (long) HEAP_FOR_EACH_STORED_BYTE * extent.length()))
+                        heapBytes(page)))
                 .parts();
     }
 }
