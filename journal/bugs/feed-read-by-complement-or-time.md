@@ -12,6 +12,4 @@
 
 **A first try** also counted a commit that only lay before a heartbeat's time. The simulation then had sound reads refused, on seed 12 and nine others. A fall now records the last commit's time too.
 
-**What stays.** Through Iceberg, a failing file for a fall would also stop every reader by position from before it.
-
-**Expected to fail.** `ServedTablesTest.norByTimeAcrossAStepBackOfTheClock` and `FeedClockTest.norFromTheTimeOfACommitThatARestoreHasLost`. The second fails because a skip of positions records no times.
+**Later** [readers by time were told in more cases](readers-by-time-passed-a-restore.md).

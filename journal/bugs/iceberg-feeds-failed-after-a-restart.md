@@ -8,6 +8,6 @@
 
 **Fix.** That is undone. The catalog sees no filter, and a file that `_position > last` selects is also selected for every earlier `last`. So no file can stop a reader within a skip and spare one before it.
 
-**What stays.** The older bug is open again: a reader within a skip must compare its position with the summary's list.
+**What stays.** With PostgreSQL [the older bug is open again](readers-by-time-passed-a-restore.md): a reader within a skip must compare its position with the summary's list.
 
 **Tests.** `ServedTablesTest.aFeedGoesOnAcrossSkippedPositions`, and the unfiltered scan in `FeedHistoryIT.anExcludedColumnDoesNotComeBackWithKeptEntries`. `ServedTablesTest.aReaderFromASkippedPositionIsStopped` is a `@KnownBug`.

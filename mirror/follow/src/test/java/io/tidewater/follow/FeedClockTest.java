@@ -15,9 +15,10 @@ import io.tidewater.table.schema.Attributes;
 import io.tidewater.table.schema.ClockFall;
 import io.tidewater.table.schema.Column;
 import io.tidewater.table.schema.ColumnType;
+import io.tidewater.table.schema.Restore;
+import io.tidewater.table.schema.SkippedPositions;
 import io.tidewater.table.schema.TableSchema;
 import io.tidewater.table.schema.Value;
-import io.tidewater.testkit.KnownBug;
 import io.tidewater.testkit.SeededEnvironment;
 import java.time.Duration;
 import java.util.List;
@@ -49,6 +50,9 @@ class FeedClockTest {
             assertThatThrownBy(() -> snapshot.plan(feed(after(ChangeColumns.COMMIT_TIME, time))))
                     .hasMessageContaining("clock");
         }
+        assertThatThrownBy(() -> snapshot.plan(
+                        feed(Filter.and(after(ChangeColumns.COMMIT_TIME, 150), after(ChangeColumns.POSITION, 0)))))
+                .hasMessageContaining("clock");
         for (Filter safe : List.of(
                 after(ChangeColumns.COMMIT_TIME, 99),
                 after(ChangeColumns.COMMIT_TIME, 201),
@@ -59,10 +63,11 @@ class FeedClockTest {
 
     /** Here a commit's time equals its position. */
     @Test
-    @KnownBug(value = "Skipped positions have no times", failsWith = "the read by time")
     void norFromTheTimeOfACommitThatARestoreHasLost() {
         written.publish(0);
+        long kept = written.position();
         written.skip(1000);
+        written.describe(new Restore(new SkippedPositions.Skip(kept, kept + 1000), kept, kept + 1001).added());
         written.publish(0);
         node.step();
 
@@ -73,6 +78,10 @@ class FeedClockTest {
         assertThat(catchThrowable(() -> snapshot.plan(feed(after(ChangeColumns.COMMIT_TIME, 500)))))
                 .as("the read by time")
                 .hasMessageContaining("restore");
+        for (long time : List.of(kept, kept + 1000)) {
+            assertThatCode(() -> snapshot.plan(feed(after(ChangeColumns.COMMIT_TIME, time))))
+                    .doesNotThrowAnyException();
+        }
     }
 
     private static Filter after(Column column, long value) {

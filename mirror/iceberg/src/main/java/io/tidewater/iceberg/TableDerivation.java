@@ -20,8 +20,10 @@ import io.tidewater.table.parquet.ParquetWriter;
 import io.tidewater.table.schema.ClockFall;
 import io.tidewater.table.schema.Column;
 import io.tidewater.table.schema.ColumnType;
+import io.tidewater.table.schema.Restore;
 import io.tidewater.table.schema.SkippedPositions;
 import io.tidewater.table.schema.TableSchema;
+import io.tidewater.table.schema.TimeBreak;
 import io.tidewater.table.schema.Value;
 import io.tidewater.table.state.DeleteVectors;
 import io.tidewater.table.state.Descent;
@@ -120,9 +122,7 @@ final class TableDerivation {
                         "tidewater.position",
                         Long.toString(state.applied().position().value()));
         if (feed) {
-            snapshot.set(
-                    "tidewater.oldest_position",
-                    Long.toString(table.feed().completeFrom().value()));
+            snapshot.set("tidewater.oldest_position", Long.toString(oldestPosition()));
             snapshot.set(
                     "tidewater.skipped_positions",
                     SkippedPositions.of(state.database()).listed());
@@ -272,10 +272,47 @@ final class TableDerivation {
     }
 
     /**
-     * The catalog sees no filter, but an engine reads each of these unless its filter rules it out. Skipped positions get
-     * none: plain restarts skip some, and it would stop every reader from before them.
+     * The catalog sees no filter, but an engine reads each of these unless its filter rules it out. Positions that a plain
+     * restart may have skipped get none, since it would stop every reader from before them.
      */
     private Stream<Part> gaps() {
+        return Streams.concat(missingEntries(), restores().map(this::lostHistory), timeBreaks());
+    }
+
+    private Stream<Restore> restores() {
+        return Restore.all(state.database()).stream()
+                .filter(restore ->
+                        table.feed().completeFrom().value() <= restore.skip().through());
+    }
+
+    private long oldestPosition() {
+        return restores()
+                .mapToLong(restore -> restore.skip().through() + 2)
+                .max()
+                .orElse(table.feed().completeFrom().value());
+    }
+
+    /** A reader from the last lost position must meet it too. */
+    private Part lostHistory(Restore restore) {
+        return gap(
+                Range.closed(restore.skip().after() + 1, restore.skip().through() + 1),
+                Range.encloseAll(List.of(restore.afterMicros(), restore.resumedMicros())),
+                "The source went back to position %d in a restore. Filter this feed by _position > %d or later. If you have read beyond the former, read the table again."
+                        .formatted(restore.skip().after(), restore.skip().through() + 1));
+    }
+
+    /** Their position is below all, so they stop no reader who goes by position. */
+    private Stream<Part> timeBreaks() {
+        return TimeBreak.all(state.database()).stream()
+                .filter(broken -> broken.position().value() > oldestPosition())
+                .map(broken -> gap(
+                        Range.singleton(-1L),
+                        broken.times(),
+                        "This feed cannot be followed by time, since %s at position %d. Give a lower bound of _position."
+                                .formatted(broken.cause(), broken.position().value())));
+    }
+
+    private Stream<Part> missingEntries() {
         List<ClockFall> falls = ClockFall.amongCommits(state.database());
         return table.feed().past().gaps().all().stream()
                 .filter(gap -> !gap.isPresumed())

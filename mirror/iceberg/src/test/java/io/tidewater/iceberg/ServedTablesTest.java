@@ -17,6 +17,7 @@ import io.tidewater.table.schema.Attributes;
 import io.tidewater.table.schema.ClockFall;
 import io.tidewater.table.schema.Column;
 import io.tidewater.table.schema.ColumnType;
+import io.tidewater.table.schema.Restore;
 import io.tidewater.table.schema.SkippedPositions;
 import io.tidewater.table.schema.TableSchema;
 import io.tidewater.testkit.KnownBug;
@@ -155,6 +156,21 @@ class ServedTablesTest {
         }
     }
 
+    @Test
+    void aReaderIsStoppedByARestoreThatTheSourceKnowsOf() throws Exception {
+        var restore = new Restore(new SkippedPositions.Skip(1, 70), 10_000_000, 70_000_000);
+        try (TestCatalog catalog = serving(file())) {
+            catalog.applySecondPosition(List.of(new SchemaChange.OfDatabase(new Position(2), restore.added())));
+            TestCatalog.Loaded feed = catalog.load("t$changes");
+
+            assertThat(catalog.download(feed).body()).asString(UTF_8).contains("EntriesAreMissing", "restore");
+            assertThat(feed.metadata()
+                            .requiredAt("/snapshots/0/summary/tidewater.oldest_position")
+                            .asLong())
+                    .isEqualTo(72);
+        }
+    }
+
     private static TestCatalog.Loaded feedAfterSkip(TestCatalog catalog) throws Exception {
         catalog.applySecondPosition(
                 List.of(new SchemaChange.OfDatabase(new Position(2), new SkippedPositions.Skip(1, 70).added())));
@@ -168,7 +184,6 @@ class ServedTablesTest {
     }
 
     @Test
-    @KnownBug(value = "No file stands for a step back of the clock", failsWith = "the file that stops a reader by time")
     void norByTimeAcrossAStepBackOfTheClock() throws Exception {
         var fall = new ClockFall(new Position(2), 10_000_000, 70_000_000, 70_000_000);
         try (TestCatalog catalog = serving(file())) {

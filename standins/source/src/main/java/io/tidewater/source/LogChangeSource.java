@@ -19,6 +19,7 @@ import io.tidewater.source.schema.RowCodec;
 import io.tidewater.source.schema.Table;
 import io.tidewater.source.storage.RowBatch.Span;
 import io.tidewater.table.row.Operation;
+import io.tidewater.table.schema.Restore;
 import io.tidewater.table.schema.SkippedPositions;
 import io.tidewater.table.schema.SourceCursor;
 import io.tidewater.table.schema.TableSchema;
@@ -52,6 +53,8 @@ final class LogChangeSource implements ChangeSource {
     private Map<Integer, TableSchema> tablesByStorage = Map.of();
     /** Of the last commit that the metalog or the sink has. */
     private long passedPosition;
+
+    private long passedMicros;
     /** The last entry with nothing but published commits in it. Up to there, only {@link #unfinished} ones matter. */
     private long publishedIndex;
 
@@ -80,6 +83,7 @@ final class LogChangeSource implements ChangeSource {
             throw mismatch;
         }
         passedPosition = published.map(at -> at.position().value()).orElse(0L);
+        passedMicros = lastPublished.head().commitTimeMicros();
         publishedIndex = lastPublished.index();
         ignored = new HashSet<>(replica.sweeper().rolledBack());
         ignored.addAll(backlog.floor().open().keySet());
@@ -192,9 +196,12 @@ final class LogChangeSource implements ChangeSource {
                         : open.remove(transaction);
                 ChangeCodec.decode(changes, new Forwarder(transaction, Objects.requireNonNull(ownTables), sink));
                 if (head.position() > passedPosition + 1) {
+                    var skip = new SkippedPositions.Skip(passedPosition, head.position() - 1);
+                    sink.describeDatabase(transaction, skip.added());
                     sink.describeDatabase(
-                            transaction, new SkippedPositions.Skip(passedPosition, head.position() - 1).added());
+                            transaction, new Restore(skip, passedMicros, head.commitTimeMicros()).added());
                 }
+                passedMicros = head.commitTimeMicros();
                 passedPosition = head.position();
                 sink.commit(transaction, new Position(head.position()), head.commitTimeMicros(), head::cursor);
             }

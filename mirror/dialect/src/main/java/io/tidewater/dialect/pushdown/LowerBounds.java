@@ -12,6 +12,7 @@ import io.tidewater.dialect.plan.Plan;
 import io.tidewater.dialect.plan.Slot;
 import io.tidewater.dialect.plan.SortKey;
 import io.tidewater.dialect.syntax.Query;
+import io.tidewater.dialect.syntax.Source;
 import io.tidewater.dialect.type.Kind;
 import io.tidewater.dialect.type.SqlType;
 import io.tidewater.pgsql.PgException;
@@ -324,14 +325,13 @@ public final class LowerBounds {
             return;
         }
         Optional<Plan> step = place instanceof Place.Conjunct(Plan it) ? Optional.of(it) : Optional.empty();
-        Consumer<Plan.Select> add = least -> columns.forEach(column -> found.add(
-                new Bound(column.scan(), column.attribute().id(), inclusive, step.filter(_ -> plain), least)));
+        Consumer<List<Plan.Select>> add = all -> all.forEach(least -> columns.forEach(column -> found.add(
+                new Bound(column.scan(), column.attribute().id(), inclusive, step.filter(_ -> plain), least))));
         boolean alwaysCounts = step.isPresent() || (!plain && place instanceof Place.Branch);
-        Optional<Plan.Select> least = alwaysCounts ? least(uncorrelated(operand), inclusive) : Optional.empty();
+        Optional<List<Plan.Select>> least = alwaysCounts ? leastValues(operand, inclusive) : Optional.empty();
         if (least.isEmpty()) {
             ifExposed(
-                    columns,
-                    () -> add.accept(least(uncorrelated(operand), inclusive).orElseThrow(LowerBounds::notUnderstood)));
+                    columns, () -> add.accept(leastValues(operand, inclusive).orElseThrow(LowerBounds::notUnderstood)));
             return;
         }
         add.accept(least.get());
@@ -371,8 +371,9 @@ public final class LowerBounds {
                     Core.and(List.of(failsBelow, test.at(range.upperEndpoint()))),
                     new Expr.Constant(range.upperEndpoint(), SqlType.INT8),
                     Expr.nothing(SqlType.INT8));
-            Plan.Select least = least(uncorrelated(start), true).orElseThrow(LowerBounds::notUnderstood);
-            found.add(new Bound(column.scan(), column.attribute().id(), true, Optional.empty(), least));
+            for (Plan.Select least : leastValues(start, true).orElseThrow(LowerBounds::notUnderstood)) {
+                found.add(new Bound(column.scan(), column.attribute().id(), true, Optional.empty(), least));
+            }
         }
     }
 
@@ -408,6 +409,33 @@ public final class LowerBounds {
         };
     }
 
+    /** The value if its correlated subqueries find no row. */
+    private Expr unmatched(Expr value) {
+        return switch (value) {
+            case Slot slot ->
+                Optional.ofNullable(definitions.get(slot)).map(this::unmatched).orElse(slot);
+            case Expr.Subquery subquery
+            when subquery.form() == Expr.Subquery.Form.SCALAR
+                    && subquery.query().isCorrelated() ->
+                subquery.query().from() instanceof Plan.Grouping grouping
+                                && grouping.keys().isEmpty()
+                        ? unmatched(subquery.query().slots().getFirst())
+                        : Expr.nothing(value.type());
+            case Aggregate call -> Expr.nothing(call.type());
+            default -> value.map(this::unmatched);
+        };
+    }
+
+    /** The least of these is the least that the value takes. Empty if it depends on a chosen column. */
+    private Optional<List<Plan.Select>> leastValues(Expr value, boolean inclusive) {
+        Expr matched = uncorrelated(value);
+        Expr unmatched = unmatched(value);
+        Optional<Plan.Select> fallback =
+                unmatched.isNull() || unmatched.equals(matched) ? Optional.empty() : least(unmatched, inclusive);
+        return least(matched, inclusive)
+                .map(least -> Stream.concat(Stream.of(least), fallback.stream()).toList());
+    }
+
     private Optional<Plan.Select> least(Expr value, boolean inclusive) {
         Set<Slot> read = Plan.slotsReadBy(List.of(value));
         if (readsChosen(Plan.Select.of(Plan.Values.ONE_ROW, List.of(value), List.of()))
@@ -418,12 +446,46 @@ public final class LowerBounds {
         List<Expr> conditions = read.isEmpty() ? List.of() : filtersOf(rows);
         Expr number = value.type().is(Kind.NUMERIC) ? Call.of(DECIMAL, SqlType.FLOAT8, value) : value;
         Expr whole = hasFractions(value) ? Call.of(inclusive ? CEILING : FLOOR, SqlType.INT8, number) : value;
-        Plan.Select all = Plan.Select.of(rows, conditions, List.of(Plan.Projection.of(whole)));
+        Plan.Select all = (read.isEmpty() || value instanceof Slot
+                        ? Plan.Select.of(rows, conditions, List.of())
+                        : withNullsOfJoin(rows, conditions))
+                .projecting(List.of(Plan.Projection.of(whole)));
         if (all.isCorrelated() || value.contains(Aggregate.class::isInstance)) {
             throw unchecked();
         }
         Plan.Arrangement first = firstBy(SortKey.ascending(whole));
-        return Optional.of(new Plan.Select(all.commonTables(), rows, conditions, all.outputs(), first));
+        return Optional.of(new Plan.Select(all.commonTables(), all.from(), all.where(), all.outputs(), first));
+    }
+
+    /** The rows that pass the filters, and the nulls that an outer join may give in their place, since those can make a value too. */
+    private Plan.Select withNullsOfJoin(Plan rows, List<Expr> filters) {
+        Optional<Plan.Join> outer = steps.reversed().stream()
+                .filter(step -> takesRowsOf(step, rows) && !mayHideEntries(step, rows))
+                .flatMap(step -> step instanceof Plan.Join join ? Stream.of(join) : Stream.empty())
+                .filter(join -> hasRowsOf(join.left(), rows) ? join.keepsRight() : join.keepsLeft())
+                .findFirst();
+        if (outer.isEmpty()) {
+            return Plan.Select.of(rows, filters, List.of());
+        }
+        Plan.Join join = outer.get();
+        if (!readsChosen(join) && !join.isCorrelated()) {
+            return withNullsOfJoin(join, filtersOf(join));
+        }
+        List<Expr> within = new ArrayList<>();
+        join.walk(step -> conditions(step).forEach(within::add));
+        Map<Boolean, List<Expr>> matching = filters.stream().collect(Collectors.partitioningBy(within::contains));
+        // Where the entries decide which rows match, a missing entry may be one that matches none.
+        boolean alikeForAll = join.inputs().contains(rows) && filters.containsAll(join.on());
+        var seeks = new Slot(SqlType.BOOL);
+        var tries = new Plan.Values(
+                List.of(seeks),
+                alikeForAll ? List.of(List.of(Core.TRUE)) : List.of(List.of(Core.TRUE), List.of(Core.not(Core.TRUE))));
+        List<Expr> on = Stream.concat(Stream.of(seeks), matching.getOrDefault(true, List.of()).stream())
+                .toList();
+        return Plan.Select.of(
+                new Plan.Join(Source.JoinType.LEFT, tries, rows, on),
+                matching.getOrDefault(false, List.of()),
+                List.of());
     }
 
     /** What a row must pass for its value to bear on the answer. */

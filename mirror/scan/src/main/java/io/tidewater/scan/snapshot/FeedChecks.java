@@ -22,6 +22,7 @@ import io.tidewater.table.schema.ClockFall;
 import io.tidewater.table.schema.Column;
 import io.tidewater.table.schema.SkippedPositions;
 import io.tidewater.table.schema.TableSchema;
+import io.tidewater.table.schema.TimeBreak;
 import io.tidewater.table.schema.Value;
 import io.tidewater.table.state.Exactness;
 import io.tidewater.table.state.Feed;
@@ -65,11 +66,16 @@ public final class FeedChecks {
                                         feed.completeFrom().value()));
             }
         }
-        if (position == OPEN && falls.stream().anyMatch(fall -> fall.times().contains(time))) {
-            throw new ReadException(
-                    ReadException.Reason.MISSED,
-                    "the source's clock went back across the time at which this read of the feed of \"%s\" begins, so later entries may be dated before it. Give a lower bound of _position"
-                            .formatted(table.name()));
+        for (TimeBreak broken : TimeBreak.all(database)) {
+            if (position < broken.position().value() - 1 && broken.times().contains(time)) {
+                throw new ReadException(
+                        ReadException.Reason.MISSED,
+                        "%s, across the time at which this read of the feed of \"%s\" begins. Go by _position, or add _position >= %d"
+                                .formatted(
+                                        broken.cause(),
+                                        table.name(),
+                                        broken.position().value()));
+            }
         }
         if (SkippedPositions.of(database).contains(position)) {
             throw new ReadException(
@@ -96,7 +102,9 @@ public final class FeedChecks {
                     .mapToLong(gap -> gap.times(falls).upperEndpoint())
                     .max()
                     .ifPresent(latest -> lost.add(Range.openClosed(0L, latest)));
-            falls.forEach(fall -> lost.add(Range.openClosed(fall.fromMicros(), fall.untilMicros() + 1)));
+            TimeBreak.all(database).stream()
+                    .map(TimeBreak::times)
+                    .forEach(times -> lost.add(Range.openClosed(times.lowerEndpoint(), times.upperEndpoint() + 1)));
             return lost;
         } else if (missing.position().value() > 0) {
             lost.add(Range.openClosed(

@@ -30,6 +30,8 @@ class RestoreIT {
             long first = commit(cluster, "CREATE TABLE t (id int PRIMARY KEY)");
             restartWithCopy(cluster, dir.resolve("data"), backup);
             long lost = commit(cluster, "INSERT INTO t VALUES (1)");
+            String lostTime = read(cluster, "live", "SELECT _commit_time FROM \"t$changes\"")
+                    .replaceAll("[\\[\\]]", "'");
             assertThat(lost).isEqualTo(first + 1);
 
             restartWithCopy(cluster, backup, dir.resolve("data"));
@@ -38,6 +40,9 @@ class RestoreIT {
             String feed = "SELECT id FROM \"t$changes\" WHERE _position > ";
             assertThat(read(cluster, "live", feed + lost)).isEqualTo("72000");
             assertThat(read(cluster, "live", feed + first)).isEqualTo("[2]");
+            String byTime = "SELECT id FROM \"t$changes\" WHERE _commit_time > ";
+            assertThat(read(cluster, "live", byTime + lostTime)).isEqualTo("72000");
+            assertThat(read(cluster, "live", byTime + "'2020-01-01'")).isEqualTo("[2]");
         }
     }
 

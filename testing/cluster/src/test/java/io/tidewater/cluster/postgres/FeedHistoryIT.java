@@ -212,6 +212,30 @@ class FeedHistoryIT {
             assertThat(read("live", query.formatted("late"))).as(form).containsExactly(MISSED);
             assertThat(read("live", query.formatted("prompt"))).as(form).containsExactly("9");
         }
+        for (String form : List.of(
+                "FEED LEFT JOIN readers ON name = '%s' WHERE _position > coalesce(last, FIRST)",
+                "FEED LEFT JOIN readers ON name = '%s' WHERE _position - 1 >= coalesce(last, FIRST)",
+                "readers RIGHT JOIN FEED ON name = '%s' WHERE _position > greatest(last, FIRST)",
+                "FEED LEFT JOIN (SELECT last READER) r ON true WHERE _position > coalesce(last, FIRST)",
+                "FEED, (VALUES ('%s')) v(n) LEFT JOIN readers ON name = n WHERE _position > coalesce(last, FIRST)",
+                "FEED WHERE _position > coalesce((SELECT last READER), FIRST)")) {
+            String query = defaultingTo(behind, form);
+            assertThat(read("live", query.formatted("nobody"))).as(form).containsExactly(MISSED);
+            assertThat(read("live", query.formatted("prompt"))).as(form).containsExactly("9");
+        }
+        // A missing entry may be one for which there is no reader.
+        for (String form : List.of(
+                "FEED LEFT JOIN readers ON name = 'prompt' AND id > 0 WHERE _position > coalesce(last, FIRST)",
+                "FEED LEFT JOIN LATERAL (SELECT last READER AND id > 0) r ON true WHERE _position > coalesce(last, FIRST)",
+                "FEED WHERE _position > coalesce((SELECT last READER AND id > 0), FIRST)",
+                "FEED WHERE _position > (SELECT coalesce(max(last), FIRST) READER AND id > 0)")) {
+            assertThat(read("live", defaultingTo(behind, form).formatted("prompt")))
+                    .as(form)
+                    .containsExactly(MISSED);
+            assertThat(read("live", defaultingTo(current, form).formatted("prompt")))
+                    .as(form)
+                    .containsExactly("9");
+        }
         assertThat(read("live", "SELECT id FROM \"jobs$changes\" WHERE _position > (SELECT last FROM readers)"))
                 .containsExactly("21000");
         String inserts = "SELECT id FROM \"jobs$changes\" f WHERE _op = 'insert' AND _position ";
@@ -230,6 +254,14 @@ class FeedHistoryIT {
 
         assertThat(read("live", inserts + "= (SELECT max(_position) FROM \"jobs$changes\" WHERE id = f.id)"))
                 .containsExactly("9");
+    }
+
+    private static String defaultingTo(long first, String form) {
+        return "SELECT id FROM "
+                + form.replace("FEED", "\"jobs$changes\"")
+                        .replace("READER", "FROM readers WHERE name = '%s'")
+                        .replace("FIRST", "" + first)
+                + " AND id IS NOT NULL";
     }
 
     @Test
