@@ -1,13 +1,15 @@
-# Changes ahead of a copy have no entries of their own
+# Changes during a copy were missing from the feed, with no error
 
 **Found by** an independent tester (a model), on [the change to feeds' gaps](gaps-in-feeds-were-separate-cases.md).
 
-**How it showed.** A row was inserted, updated and deleted while its table was copied again, or while an unlogged table had the name of a dropped one. A reader got a `truncate` and the copy's inserts, with no entry for that row and no `72000`.
+**How it showed.** A row was inserted, updated and deleted while its table was copied again, while an unlogged table had the name of a dropped one, or while a new table waited for another's open `CREATE TABLE`. A reader got the copy's inserts, with no entry for that row and no `72000`. So it was after an unannounced `ALTER PUBLICATION … DROP TABLE`.
 
-**Cause.** A copy drops changes to rows that it has not reached, since each row's `insert` must come first. A table that has yet to join the mirror has no feed.
+**Cause.** A copy drops changes to rows that it has not reached, since each row's `insert` must come first. And the log has no changes of a table outside the publication. Neither left a gap. At first this was judged to be no bug, since replaying gives the table. But an outbox loses events.
 
-**Judged not to be a bug.** The manual of 0.5.0 promises a `truncate` and an `insert` for each row, both for a new copy and for a name that passes on. It lists neither as a cause of `72000`, unless the reader missed entries of the name's last table. Replaying gives the table, and no entry that the feed ever had is skipped. A gap would stop those readers at each such migration, and at each reload through an unlogged table.
+**Fix.** `FoldedChanges` leaves a gap for any update or delete during a copy, and for inserts that are truncated or dropped before it ends. A table that joins the publication says whether earlier transactions may have written to it. If the table has never been open, the gap lies before its feed, so that a reader who starts at 0 gets the copy.
 
-**What was wrong** is that the manual said "every change" without this limit, which matters to an outbox or an audit trail. It now states it.
+**Rejected.** Passing every change on. The log has no old row for the first change of a row that the copy lacks, and nothing at all of an unpublished table.
 
-**Tests.** `FeedTest.aReaderGoesOnThroughACopy` holds both cases to the manual.
+**Cost.** A reader gets `72000` after a new copy beside updates or deletes, even if the copy had reached their rows. It then reads the table, which is as much as the copy's inserts. A quiet or append-only table's readers go on as before.
+
+**Tests.** `FeedTest.aReaderIsToldOfRowsThatCameAndWentDuringACopy` and `aReaderIsToldOfTheTimeInWhichATableWasNotPublished`. `aReaderGoesOnThroughACopy` has the cases without a gap.

@@ -201,6 +201,9 @@ final class LogFollower implements AutoCloseable {
         // A catalog of version 0.2.0 is whole only with its own bookmark, so no other may name it.
         this.savedRevision = continued.filter(last -> last.copiedThrough() == 0).isPresent() ? catalog.revision() : -1;
         this.complete = continued.filter(Bookmark::complete).isPresent();
+        if (complete) {
+            catalog.folded().firstCopyOfAllHasEnded();
+        }
         this.stage = continued.isPresent()
                 ? Stage.REPLAYING
                 : start.recovery().isPresent() ? Stage.REBUILDING : Stage.FOLLOWING;
@@ -368,6 +371,9 @@ final class LogFollower implements AutoCloseable {
             catalog.endCopyOfAll();
             stage = Stage.FOLLOWING;
             slot.streamAfter(end);
+        }
+        if (complete) {
+            catalog.folded().firstCopyOfAllHasEnded();
         }
         if (!hints.followsChoice) {
             hints.followsChoice = housekeeper.isChoiceInForce(catalog.database());

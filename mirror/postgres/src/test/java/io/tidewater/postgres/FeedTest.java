@@ -1,6 +1,7 @@
 package io.tidewater.postgres;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assertions.assertAll;
 
@@ -177,15 +178,81 @@ class FeedTest extends OnEachVersion {
     }
 
     @Test
+    void aReaderIsToldOfRowsThatCameAndWentDuringACopy() {
+        Map<String, String> migrations = Map.of(
+                "keyed", "ALTER TABLE # ALTER id TYPE numeric(20)",
+                "keyless", "ALTER TABLE # DROP CONSTRAINT #_pkey, ALTER id TYPE text",
+                "unlogged", "DROP TABLE #; CREATE UNLOGGED TABLE # (id int PRIMARY KEY)",
+                "truncated", "ALTER TABLE # ALTER id TYPE numeric(20); INSERT INTO # VALUES (8); TRUNCATE #",
+                "dropped",
+                        "ALTER TABLE # ALTER id TYPE text; INSERT INTO # VALUES (8); DROP TABLE #; CREATE TABLE # (id int)");
+        migrations
+                .keySet()
+                .forEach(name ->
+                        rig.sql("CREATE TABLE # (id int PRIMARY KEY); INSERT INTO # VALUES (1)".replace("#", name)));
+        rig.start();
+        long last = rig.settled().position().value();
+
+        migrations.forEach((name, migration) -> rig.sql((migration
+                        + (migration.contains("VALUES")
+                                ? ""
+                                : "; INSERT INTO # VALUES (7); DELETE FROM # WHERE id = '7'"))
+                .replace("#", name)));
+        rig.sql("ALTER TABLE unlogged SET LOGGED");
+
+        Snapshot mirror = rig.assertMirrored();
+        assertAll(migrations.keySet().stream().map(name -> () -> assertMissed(mirror, name, last)));
+        migrations.keySet().forEach(name -> rig.sql("INSERT INTO %s VALUES (9)".formatted(name)));
+        Snapshot later = rig.assertMirrored();
+        assertThat(later.tables())
+                .allMatch(table ->
+                        FeedReplay.countAfter(later, table, mirror.position().value()) == 1);
+    }
+
+    @Test
+    void aReaderIsToldOfTheTimeInWhichATableWasNotPublished() throws Exception {
+        rig.sql("CREATE TABLE old (id int PRIMARY KEY); INSERT INTO old VALUES (1)");
+        rig.start();
+        long last = rig.settled().position().value();
+        String name = SourceDatabase.of(rig.config()).name();
+
+        try (var slow = new OpenSession(rig)) {
+            slow.run("CREATE TABLE slow ()");
+            rig.sql(
+                    "CREATE TABLE late (id int PRIMARY KEY); CREATE TABLE unused (id int PRIMARY KEY)",
+                    "INSERT INTO late VALUES (1), (2)",
+                    "DELETE FROM late WHERE id = 1");
+            slow.run("COMMIT");
+        }
+        rig.assertMirrored();
+        rig.sql(rig.asUnannounced("ALTER PUBLICATION %s DROP TABLE old".formatted(name))
+                + "; INSERT INTO old VALUES (7); DELETE FROM old WHERE id = 7; ALTER TABLE old ADD n int");
+
+        Snapshot mirror = rig.assertMirrored();
+        assertAll(() -> assertMissed(mirror, "late", last), () -> assertMissed(mirror, "old", last));
+        assertThat(FeedReplay.countAfter(mirror, MirrorRig.table(mirror, "late"), 0))
+                .as("what a new reader gets")
+                .isPositive();
+        assertThatCode(() -> FeedReplay.countAfter(mirror, MirrorRig.table(mirror, "unused"), last))
+                .doesNotThrowAnyException();
+    }
+
+    private static void assertMissed(Snapshot mirror, String table, long last) {
+        assertThatThrownBy(() -> FeedReplay.countAfter(mirror, MirrorRig.table(mirror, table), last), table)
+                .hasMessageContaining("no longer has all entries");
+    }
+
+    @Test
     void aReaderGoesOnThroughACopy() {
         rig.sql("CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1)");
         rig.start();
         for (String change : List.of(
                 "ALTER TABLE t ALTER id TYPE numeric(20)",
-                "DROP TABLE t; CREATE UNLOGGED TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (2)")) {
+                "DROP TABLE t; CREATE TABLE t AS SELECT 2 AS id",
+                "ALTER TABLE t ALTER id TYPE text; TRUNCATE t; INSERT INTO t VALUES (3)")) {
             long last = rig.settled().position().value();
 
-            rig.sql(change, "ALTER TABLE t SET LOGGED");
+            rig.sql(change);
 
             Snapshot mirror = rig.assertMirrored();
             TableSchema table = MirrorRig.table(mirror, "t");

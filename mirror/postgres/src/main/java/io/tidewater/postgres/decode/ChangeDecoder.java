@@ -255,10 +255,7 @@ public final class ChangeDecoder {
         switch (notice) {
             case Notice.Described described -> ddl.describe(described);
             case Notice.Renamed renamed -> ddl.renamed(renamed);
-            case Notice.Rewritten(long oid) -> {
-                ddl.settle();
-                catalog.rowsChanged(oid, "its rows changed without row events");
-            }
+            case Notice.Rewritten rewritten -> ddl.rewritten(rewritten);
             case Notice.Recomputed recomputed -> ddl.recomputed(recomputed);
             case Notice.Rewriting rewriting -> catalog.files().explain(rewriting);
             case Notice.Restamped restamped -> ddl.restamped(restamped);
@@ -305,6 +302,13 @@ public final class ChangeDecoder {
             return;
         }
         isDiverted = catalog.isClosed(table) || table.lacks(leaf);
+        if (isDiverted && isFolding(table)) {
+            if (type == 'I') {
+                catalog.folded().insert(table);
+            } else {
+                catalog.folded().miss(table);
+            }
+        }
         if (isDiverted ? !copier.wants(table, leaf, startOfCommit, alreadyPublished) : alreadyPublished) {
             return;
         }
@@ -378,6 +382,9 @@ public final class ChangeDecoder {
                 .filter(Objects::nonNull)
                 .distinct()
                 .toList()) {
+            if (catalog.isCopying(table) && isFolding(table)) {
+                catalog.folded().loseRows(table);
+            }
             if (!wants(table)) {
                 continue;
             }
@@ -390,6 +397,11 @@ public final class ChangeDecoder {
             }
         }
         ddl.emptied(leaves);
+    }
+
+    /** Whether the changes that do not go straight to the mirror may get no entries. A new copy of everything has its own gap. */
+    private boolean isFolding(MirroredTable table) {
+        return !alreadyPublished && !catalog.isHeld(table) && !isRebuilding.getAsBoolean();
     }
 
     private boolean wants(MirroredTable table) {

@@ -41,7 +41,10 @@ final class DoubtfulNotices {
         ddl.settle();
         switch (notice) {
             case Notice.Described described -> describe(described);
-            case Notice.Rewritten(long oid) -> copyAgain(oid);
+            case Notice.Rewritten(long oid, boolean wasUnwatched) -> {
+                copyAgain(oid);
+                catalog.find(oid).filter(_ -> wasUnwatched).ifPresent(catalog.folded()::miss);
+            }
             case Notice.Recomputed recomputed -> copyAgain(recomputed.oid());
             case Notice.Rewriting rewriting -> copyAgain(rewriting.oid());
             case Notice.Restamped restamped -> copyAgain(restamped.oid());

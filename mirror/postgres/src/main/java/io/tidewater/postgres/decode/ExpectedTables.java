@@ -174,7 +174,7 @@ final class ExpectedTables {
                     expect(next.orElse(null), next);
                 }
             }
-            case Notice.Rewritten(long oid) -> expect(lookUp(oid), Optional.empty());
+            case Notice.Rewritten(long oid, boolean _) -> expect(lookUp(oid), Optional.empty());
             case Notice.Recomputed recomputed -> expect(lookUp(recomputed.oid()), Optional.empty());
             case Notice.Dropped dropped -> expect(lookUp(dropped.oid()), Optional.empty());
             case Notice.Renamed renamed ->

@@ -57,6 +57,9 @@ public final class InPlaceDdl {
     /** By oid, the stamps that this transaction's DDL has left on materialized views. */
     private final Map<Long, Long> leftStamps = new HashMap<>();
 
+    /** The oids of the tables that this transaction may have taken out of the publication itself, as for one statement. */
+    private final Set<Long> setAside = new HashSet<>();
+
     /** @param announceView asks for a fresh description of the view with an oid */
     public InPlaceDdl(
             MirrorCatalog catalog, StoredRows stored, LateExclusions lateExclusions, LongConsumer announceView) {
@@ -81,6 +84,18 @@ public final class InPlaceDdl {
         if (!recomputed.isEmpty()) {
             recomputed.keySet().forEach(oid -> catalog.rowsChanged(oid, "it was rewritten, and not described"));
             recomputed.clear();
+        }
+    }
+
+    public void rewritten(Notice.Rewritten notice) {
+        settle();
+        catalog.rowsChanged(notice.oid(), "its rows changed without row events");
+        long root =
+                catalog.find(notice.oid()).map(table -> table.source().oid()).orElse(notice.oid());
+        if (!notice.wasUnwatched()) {
+            setAside.add(root);
+        } else if (!setAside.contains(root)) {
+            catalog.wasUnwatched(notice.oid());
         }
     }
 
@@ -127,6 +142,7 @@ public final class InPlaceDdl {
                 .forEach(table -> catalog.copyAgain(table, "its description missed a change of a type"));
         asFound.clear();
         leftStamps.clear();
+        setAside.clear();
         writtenLeaves.clear();
         emptiedLeaves.clear();
         lastWritten = 0;
@@ -401,8 +417,11 @@ public final class InPlaceDdl {
             emptied(leaves);
             return shares.isPresent();
         }
-        if (catalog.isCopying(table)
-                || leaves.stream().anyMatch(leaf -> writtenLeaves.contains(leaf) || table.lacks(leaf))) {
+        if (catalog.isCopying(table) || leaves.stream().anyMatch(table::lacks)) {
+            catalog.folded().loseRows(table);
+            return false;
+        }
+        if (leaves.stream().anyMatch(writtenLeaves::contains)) {
             return false;
         }
         // A partition that came since was empty, or the table would be pending.

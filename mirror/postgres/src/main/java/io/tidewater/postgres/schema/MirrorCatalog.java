@@ -135,6 +135,7 @@ public final class MirrorCatalog {
     private final LeafFiles files;
     private final Authorship authorship;
     private final TableStates states;
+    private final FoldedChanges folded;
 
     /** By table id, the revision at which it was last doubted. */
     private final Map<Integer, Long> unproven = new HashMap<>();
@@ -161,6 +162,7 @@ public final class MirrorCatalog {
     public MirrorCatalog(Environment environment, Stored stored, MirrorWriter mirrorWriter) {
         this.states = new TableStates(environment);
         this.mirrorWriter = mirrorWriter;
+        this.folded = new FoldedChanges(mirrorWriter);
         this.absentees = new Absentees(stored.absentees());
         this.database = stored.database();
         this.nextId = stored.nextId();
@@ -172,6 +174,9 @@ public final class MirrorCatalog {
         for (MirroredTable table : stored.tables()) {
             put(table);
             states.add(table.id(), stored.isPending(table) ? Phase.COPYING : openPhase(table));
+            if (stored.isPending(table) || !table.lacking().isEmpty()) {
+                folded.inherit(table, !stored.isPending(table) || formerNames.mayInclude(table.source()));
+            }
         }
         stored.unproven().orElseGet(byId::keySet).forEach(id -> unproven.put(id, revision));
     }
@@ -206,6 +211,10 @@ public final class MirrorCatalog {
 
     public LeafFiles files() {
         return files;
+    }
+
+    public FoldedChanges folded() {
+        return folded;
     }
 
     public Sightings sightings() {
@@ -385,6 +394,10 @@ public final class MirrorCatalog {
     }
 
     public void markCopied(MirroredTable table) {
+        folded.endCopy(table);
+        if (table.lacking().size() <= 1) {
+            folded.forget(table);
+        }
         if (isClosed(table)) {
             states.move(table.id(), Phase.LIVE);
             revision++;
@@ -594,6 +607,7 @@ public final class MirrorCatalog {
         }
         MirroredTable table = byOid.get(oid);
         if (table != null) {
+            folded.loseRows(table);
             drop(table);
         }
         return table != null;
@@ -623,6 +637,11 @@ public final class MirrorCatalog {
         withPart(oid)
                 .toList()
                 .forEach(table -> copyAgain(table, table.source().isMaterializedView() ? MAY_BE_REFRESHED : reason));
+    }
+
+    /** The log may lack changes that a table or partition had before it joined the publication. */
+    void wasUnwatched(long oid) {
+        find(oid).ifPresentOrElse(folded::miss, () -> folded.awaitUnwatched(oid));
     }
 
     /** Under DDL that went unseen, this transaction's rows may have values that are withheld, here or in another table. */
@@ -680,8 +699,14 @@ public final class MirrorCatalog {
             Successions.Earlier earlier, SourceTable now, boolean empty, Set<Integer> textColumns, String cause) {
         MirroredTable table = earlier.table();
         LOG.info("Copying {} again: {}", now, cause);
+        if (empty) {
+            folded.loseRows(table);
+        }
         retire(table);
         int successor = create(now, empty, textColumns, earlier).id();
+        if (empty) {
+            folded.forget(table);
+        }
         states.passOn(table.id(), successor);
         states.explain(successor, cause);
     }
@@ -711,6 +736,7 @@ public final class MirrorCatalog {
         if (hadFeed) {
             mirrorWriter.restartFeed(table);
         }
+        folded.join(table, hadFeed);
         return table;
     }
 
@@ -722,11 +748,13 @@ public final class MirrorCatalog {
 
     private void drop(MirroredTable table) {
         retire(table);
+        folded.forget(table);
         states.remove(table.id());
         describePartitions(table.source().oid(), List.of());
     }
 
     private void retire(MirroredTable table) {
+        folded.endCopy(table);
         if (formerlyHeld.remove(table.id()) || isHeld(table)) {
             mirrorWriter.define(table.losingChanges());
         }

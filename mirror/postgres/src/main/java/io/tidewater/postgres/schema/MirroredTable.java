@@ -10,6 +10,7 @@ import io.tidewater.table.schema.Column;
 import io.tidewater.table.schema.ColumnType;
 import io.tidewater.table.schema.GeneratedDoubts;
 import io.tidewater.table.schema.LostLog;
+import io.tidewater.table.schema.MissedChanges;
 import io.tidewater.table.schema.Refill;
 import io.tidewater.table.schema.TableSchema;
 import java.util.Arrays;
@@ -140,6 +141,10 @@ public record MirroredTable(
     /** See {@link LostLog#OF_TABLE}. */
     MirroredTable losingChanges() {
         return withAttributes(schema.attributes().with(LostLog.OF_TABLE, Optional.of("true")));
+    }
+
+    MirroredTable missing(MissedChanges when) {
+        return withAttributes(when.markedIn(schema.attributes()));
     }
 
     private MirroredTable withAttributes(Attributes attributes) {

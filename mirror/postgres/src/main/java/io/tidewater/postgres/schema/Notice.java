@@ -96,8 +96,12 @@ public sealed interface Notice {
         }
     }
 
-    /** The values in a table or partition may have changed without row events. */
-    record Rewritten(long oid) implements Notice {}
+    /**
+     * The values in a table or partition may have changed without row events.
+     *
+     * @param wasUnwatched whether it joins the publication, and earlier transactions may have written to it
+     */
+    record Rewritten(long oid, boolean wasUnwatched) implements Notice {}
 
     /** The same for the named columns only. The table's description follows. */
     record Recomputed(long oid, Set<String> columns) implements Notice {}

@@ -69,12 +69,19 @@ BEGIN
   END LOOP;
 END $$;
 
+-- Whether an earlier transaction may have written to a table. None has if this one created it, or if its first file is
+-- empty and no vacuum can have cut it. A visible row of the catalog whose writer is still running is this transaction's.
+CREATE OR REPLACE FUNCTION @mirror@.may_have_had_rows (leaf oid) RETURNS boolean LANGUAGE plpgsql AS $$
+BEGIN RETURN NOT EXISTS (SELECT FROM pg_attribute WHERE attrelid = leaf AND attname = 'ctid' AND @mirror@.status_of(xmin) = 'in progress')
+  AND NOT EXISTS (SELECT FROM pg_class WHERE oid = leaf AND relfilenode = oid AND reltuples < 0 AND pg_relation_size(oid) = 0);
+END $$;
+
 -- A table that cannot be added now waits for a copy, which asks again.
 CREATE OR REPLACE FUNCTION @mirror@.publish (root regclass, patiently boolean) RETURNS void LANGUAGE plpgsql AS $$
 DECLARE lock text := format('LOCK TABLE %s IN SHARE ROW EXCLUSIVE MODE', root);
 BEGIN
   -- If the mirror has these already, it has missed their changes.
-  PERFORM @mirror@.emit(json_build_object('kind', 'rewritten', 'oid', leaf::bigint))
+  PERFORM @mirror@.emit(json_build_object('kind', 'rewritten', 'oid', leaf::bigint, 'was_unwatched', @mirror@.may_have_had_rows(leaf)))
   FROM @mirror@.leaves(root) leaf WHERE NOT @mirror@.is_published(leaf);
   IF @mirror@.lock_publication(false) THEN
     -- Before 15.13, 16.9 and 17.5, a transaction that writes to a table both before and after it is added makes the

@@ -1,6 +1,7 @@
 package io.tidewater.table.state;
 
 import com.google.common.collect.Range;
+import io.tidewater.base.Position;
 import io.tidewater.table.codec.ByteInput;
 import io.tidewater.table.codec.ByteOutput;
 import io.tidewater.table.metalog.Commit;
@@ -26,7 +27,14 @@ public record FeedGaps(List<Gap> all) {
             return new Gap(Commit.NONE, entry);
         }
 
-        /** Formats before 4 do not say whether anything is missing before a feed's beginning, and so have no time for it. */
+        static Gap presumedUpTo(Position position) {
+            return upTo(new Commit(position, 0));
+        }
+
+        /**
+         * Whether it lies before the feed's beginning, so that only a reader with a position from then is told. It has no
+         * time. Formats before 4 do not say whether anything is missing there.
+         */
         public boolean isPresumed() {
             return through.timeMicros() == 0;
         }

@@ -9,6 +9,7 @@ import io.tidewater.table.metalog.Step;
 import io.tidewater.table.metalog.TableSteps;
 import io.tidewater.table.metalog.Truncation;
 import io.tidewater.table.schema.LostLog;
+import io.tidewater.table.schema.MissedChanges;
 import io.tidewater.table.schema.TableSchema;
 import java.util.HashMap;
 import java.util.Map;
@@ -117,6 +118,23 @@ final class Handovers {
             take(schema, position);
         }
         named.put(schema.id(), schema);
+        MissedChanges.of(schema).ifPresent(when -> lose(schema.id(), gapOf(when, schema.id(), position)));
+    }
+
+    private FeedGaps.Gap gapOf(MissedChanges when, int id, Position position) {
+        // The span may go on to close the table again.
+        Optional<Commit> closedAfter = Optional.of(table(id).feed().past().closedAfter())
+                .filter(commit ->
+                        !commit.equals(Commit.NONE) && commit.position().isBefore(position));
+        return switch (when) {
+            case WHILE_CLOSED ->
+                new FeedGaps.Gap(
+                        closedAfter.orElse(Commit.NONE),
+                        new Commit(position, span.end().head().commitTimeMicros()));
+            case BEFORE_THE_FEED ->
+                FeedGaps.Gap.presumedUpTo(
+                        closedAfter.orElse(justBefore(id, position)).position());
+        };
     }
 
     private TableState drop(int id, Position position) {

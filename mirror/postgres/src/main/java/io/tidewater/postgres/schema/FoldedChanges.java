@@ -1,0 +1,105 @@
+package io.tidewater.postgres.schema;
+
+import io.tidewater.postgres.rows.MirrorWriter;
+import io.tidewater.table.schema.MissedChanges;
+import java.util.HashSet;
+import java.util.Set;
+
+/**
+ * Tells a feed's readers of the changes that a copy folds into the rows as it finds them. An insert shows among those rows
+ * unless something takes it away first. Any other change leaves a gap. The sets are of oids, which outlast a copy.
+ */
+public final class FoldedChanges {
+    private final MirrorWriter mirrorWriter;
+
+    /** In their first copy, under a name that no feed has had. */
+    private final Set<Long> neverOpen = new HashSet<>();
+
+    private final Set<Long> withInserts = new HashSet<>();
+
+    /** Their gap is published at once, in case of a crash, and lengthened when the copy ends. */
+    private final Set<Long> withGap = new HashSet<>();
+
+    /** Not yet described, and with changes from before they joined the publication. */
+    private final Set<Long> arriving = new HashSet<>();
+
+    private boolean hasFirstCopyOfAll;
+
+    FoldedChanges(MirrorWriter mirrorWriter) {
+        this.mirrorWriter = mirrorWriter;
+    }
+
+    /** From now on, a reader may have a position from before a new table. */
+    public void firstCopyOfAllHasEnded() {
+        hasFirstCopyOfAll = true;
+    }
+
+    public void insert(MirroredTable table) {
+        withInserts.add(table.source().oid());
+    }
+
+    /** An update or a delete, or a time in which the log had none of the table's changes. */
+    public void miss(MirroredTable table) {
+        if (withGap.add(table.source().oid())) {
+            mark(table);
+        }
+    }
+
+    /** By a truncation, or with a partition. */
+    public void loseRows(MirroredTable table) {
+        if (hasInserts(table)) {
+            miss(table);
+        }
+    }
+
+    boolean hasInserts(MirroredTable table) {
+        return withInserts.contains(table.source().oid());
+    }
+
+    void awaitUnwatched(long oid) {
+        arriving.add(oid);
+    }
+
+    /** An earlier run of capture has left the table unfinished. */
+    void inherit(MirroredTable table, boolean hadFeed) {
+        insert(table);
+        if (!hadFeed) {
+            neverOpen.add(table.source().oid());
+        }
+    }
+
+    void join(MirroredTable table, boolean hadFeed) {
+        long oid = table.source().oid();
+        if (arriving.remove(oid)) {
+            mark(table, MissedChanges.BEFORE_THE_FEED);
+        }
+        if (!hadFeed && !table.startedEmpty()) {
+            neverOpen.add(oid);
+        }
+    }
+
+    /** Its copy has ended or been given up, or it is about to be dropped. */
+    void endCopy(MirroredTable table) {
+        if (withGap.remove(table.source().oid())) {
+            mark(table);
+        }
+    }
+
+    /** It has opened, or is gone. */
+    void forget(MirroredTable table) {
+        neverOpen.remove(table.source().oid());
+        withInserts.remove(table.source().oid());
+    }
+
+    private void mark(MirroredTable table) {
+        boolean isNew = neverOpen.contains(table.source().oid());
+        mark(table, isNew ? MissedChanges.BEFORE_THE_FEED : MissedChanges.WHILE_CLOSED);
+    }
+
+    private void mark(MirroredTable table, MissedChanges when) {
+        if (hasFirstCopyOfAll || when == MissedChanges.WHILE_CLOSED) {
+            mirrorWriter.define(table.missing(when));
+            mirrorWriter.define(table);
+        }
+    }
+}
