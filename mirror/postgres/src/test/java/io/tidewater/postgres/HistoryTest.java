@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.sun.net.httpserver.HttpServer;
 import io.tidewater.base.AdminClient;
@@ -766,6 +767,28 @@ class HistoryTest {
                         .strip()
                         .equals("0"));
         assertThat(rig.query(own)).containsExactly("1");
+    }
+
+    @Test
+    void aStandbyThatStopsSynchronizingKeepsNoLogWithoutBound() throws Exception {
+        assumeTrue(version >= 17, "Earlier versions synchronize no slots.");
+        TestPostgres standby = standby(true);
+        standby.stop();
+        standby.configure("sync_replication_slots = off", "max_wal_size = 32MB");
+        standby.start();
+        String passed = rig.query("SELECT pg_current_wal_lsn()").getFirst();
+
+        for (int segment = 0; segment < 4; segment++) {
+            rig.sql("UPDATE bag SET n = n + 1", "SELECT pg_switch_wal()");
+        }
+
+        Eventually.until("the standby's slot has moved", () -> {
+            rig.sql("SELECT pg_log_standby_snapshot()");
+            String moved = "SELECT restart_lsn > '%s' FROM pg_replication_slots".formatted(passed);
+            return standby.client("psql", "-XAtc", moved, standby.url("postgres"))
+                    .strip()
+                    .equals("t");
+        });
     }
 
     /** Capture then has both addresses. */

@@ -51,11 +51,12 @@ public final class PrimaryWatch implements AutoCloseable {
     private void keepAsking(String host) {
         long answeredNanos = environment.nanoTime();
         var leftSlot = new LeftSlot(database, followed, host);
+        var syncedSlot = new SyncedSlot(database, followed.host(), host);
         try {
             while (true) {
                 environment.sleep(INTERVAL);
                 try {
-                    judge(host, Server.at(database, host), leftSlot);
+                    judge(host, Server.at(database, host), leftSlot, syncedSlot);
                     answeredNanos = environment.nanoTime();
                 } catch (DatabaseException e) {
                     leftSlot.forget();
@@ -69,13 +70,15 @@ public final class PrimaryWatch implements AutoCloseable {
         }
     }
 
-    private void judge(String host, Optional<Server> primary, LeftSlot leftSlot) {
+    private void judge(String host, Optional<Server> primary, LeftSlot leftSlot, SyncedSlot syncedSlot) {
         Optional<Server> other = primary.filter(server -> !server.run().equals(followed.run()));
         if (host.equals(followed.host()) && (primary.isEmpty() || other.isPresent())) {
             throw new ResumeRequest("%s now leads to another server".formatted(host));
         }
         if (primary.isEmpty()) {
-            leftSlot.dropIfDue().ifPresentOrElse(problem -> problems.put(host, problem), () -> problems.remove(host));
+            leftSlot.dropIfDue()
+                    .or(syncedSlot::moveIfDue)
+                    .ifPresentOrElse(problem -> problems.put(host, problem), () -> problems.remove(host));
         } else if (other.filter(server -> Primaries.takesWrites(database, server))
                 .isEmpty()) {
             problems.remove(host);
