@@ -428,6 +428,7 @@ class AllowListTest extends OnEachVersion {
 
         try (SourceConnection link = SourceDatabase.of(rig.config()).connect()) {
             link.run("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT");
+            link.keepAlive();
             rig.sql(
                     "ALTER TABLE log ATTACH PARTITION fresh DEFAULT",
                     "INSERT INTO log VALUES (1)",

@@ -61,7 +61,7 @@ class SlotSnapshotTest {
     }
 
     private static long beginWriting(SourceConnection link) {
-        link.run("BEGIN");
+        link.run("BEGIN; SET LOCAL idle_in_transaction_session_timeout = 0");
         return link.number("SELECT pg_current_xact_id()::text::bigint");
     }
 

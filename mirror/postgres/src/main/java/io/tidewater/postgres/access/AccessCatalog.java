@@ -135,7 +135,7 @@ record AccessCatalog(
             FROM @mirror@.read_policies()""";
 
     static AccessCatalog read(SourceConnection link) {
-        link.run("BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; " + SourceConnection.END_WHEN_ABANDONED);
+        link.run("BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY");
         var catalog = new AccessCatalog(
                 VisibleTransactions.of(link),
                 link.number("SELECT pg_current_wal_insert_lsn() - '0/0'"),

@@ -20,12 +20,7 @@ import org.postgresql.util.HostSpec;
 
 /** One connection, which throws {@link DatabaseException}. In its SQL, {@code @mirror@} is the mirror's name. */
 public final class SourceConnection implements AutoCloseable {
-    /**
-     * For a connection whose transactions take several round trips. It keeps a node that freezes or is cut off from holding
-     * its snapshot and locks.
-     */
-    public static final String END_WHEN_ABANDONED =
-            "SET idle_in_transaction_session_timeout = '15s'; SET tcp_user_timeout = '15s'";
+    private static final Duration SIGN_OF_LIFE_INTERVAL = Duration.ofSeconds(1);
 
     /** Reads the current row. */
     public interface RowMapper<T> {
@@ -56,6 +51,20 @@ public final class SourceConnection implements AutoCloseable {
         } catch (SQLException e) {
             throw new DatabaseException(e);
         }
+    }
+
+    /** Keeps the server from ending a transaction that waits for work elsewhere, until this is closed or the process freezes. */
+    public void keepAlive() {
+        Thread.ofPlatform().daemon().name("postgres-keep-alive").start(() -> {
+            while (!closed) {
+                try {
+                    run("SELECT");
+                } catch (DatabaseException _) {
+                    // The connection's owner gets that failure too, or is about to roll back its own.
+                }
+                Environment.SYSTEM.sleep(SIGN_OF_LIFE_INTERVAL);
+            }
+        });
     }
 
     public boolean runsWithoutWarning(String sql) {

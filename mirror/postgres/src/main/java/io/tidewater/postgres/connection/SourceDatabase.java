@@ -27,12 +27,16 @@ import org.postgresql.util.PSQLState;
  */
 public record SourceDatabase(
         SourceUrl url, String name, String messagePrefix, Optional<Server> server, Environment environment) {
-    /** Every connection prints values alike, so that copy, stream and verify agree. */
+    /**
+     * Every connection prints values alike, so that copy, stream and verify agree. And the server ends each transaction that
+     * a frozen or cut-off process leaves open, with its snapshot and locks.
+     */
     private static final String SESSION = """
             SET TimeZone = 'UTC'; SET IntervalStyle = postgres; SET extra_float_digits = 3; SET bytea_output = hex;
             SET search_path = pg_catalog; SET row_security = off; SET standard_conforming_strings = on; SET jit = off;
             SET plan_cache_mode = force_generic_plan; SET enable_seqscan = off;
-            SET statement_timeout = 0; SET lock_timeout = 0; SET idle_in_transaction_session_timeout = 0;
+            SET statement_timeout = 0; SET lock_timeout = 0; SET idle_in_transaction_session_timeout = '15s';
+            SET tcp_user_timeout = '15s';
             SET quote_all_identifiers = off; SET array_nulls = on; SET enable_tidscan = on;
             SET idle_session_timeout = 0; SET synchronous_commit = local; SET client_min_messages = warning;
             SET default_transaction_isolation = 'read committed'; SET default_transaction_read_only = off;
@@ -107,7 +111,8 @@ public record SourceDatabase(
     SourceConnection connectForDecoding(Map<String, String> driverOptions) {
         Map<String, String> options = new HashMap<>(driverOptions);
         options.put("allowEncodingChanges", "true");
-        return connect(options, SESSION + "; " + NO_CONVERSION);
+        // Capture stops reading while its queue is full, which that time-out would take for a lost peer.
+        return connect(options, SESSION + "; RESET tcp_user_timeout; " + NO_CONVERSION);
     }
 
     SourceConnection connect(Map<String, String> driverOptions) {

@@ -54,6 +54,7 @@ public final class SourceDigests implements AutoCloseable {
         this.link = link;
         this.endOfLog = endOfLog;
         this.snapshot = VisibleTransactions.export(link);
+        link.keepAlive();
     }
 
     /** Waits for the transactions that are now writing to end. Only a new slot ties a snapshot to a place. */

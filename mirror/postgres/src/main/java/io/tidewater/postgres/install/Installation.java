@@ -331,6 +331,8 @@ public final class Installation {
                     "A capture node that this command cannot stop still runs. Stop it on its host, and try again.");
         }
         try {
+            link.run("SET idle_session_timeout = '15s'"); // Or a frozen command would keep capture out for good.
+            link.keepAlive();
             return removeAll(link, tell);
         } finally {
             PeerLock.release(link);

@@ -42,7 +42,6 @@ public final class LockQueue {
     boolean pass(SourceConnections links, Consumer<SourceConnection> work) {
         try (SourceConnection link = links.connect()) {
             Announcer.setUp(link);
-            link.run(SourceConnection.END_WHEN_ABANDONED);
             // This try fills the session's caches. Reading the catalog would leave it waiting with a snapshot, which
             // holds back vacuum and CREATE INDEX CONCURRENTLY.
             var _ = Announcer.gotLocks(() -> link.run("BEGIN; SET LOCAL lock_timeout = '1ms'; " + statement));

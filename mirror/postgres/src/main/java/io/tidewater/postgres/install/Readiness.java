@@ -76,6 +76,7 @@ public final class Readiness {
             }
             refuse(database, Clashes.fatal(link));
             List<String> plan = plan(link, config);
+            link.keepAlive();
             visitor.accept(link);
             return plan;
         }

@@ -25,7 +25,7 @@ import org.postgresql.copy.CopyOut;
 public final class OwnerSession implements AutoCloseable {
     private static final String SETTINGS = """
             SET enable_seqscan = off; SET max_parallel_workers_per_gather = 0; SET constraint_exclusion = off;
-            SET work_mem = '32MB';""" + SourceConnection.END_WHEN_ABANDONED;
+            SET work_mem = '32MB'""";
 
     /** A table, a column or a schema is unknown. */
     private static final Set<String> MISSING_NAMES = Set.of("42P01", "42703", "3F000");

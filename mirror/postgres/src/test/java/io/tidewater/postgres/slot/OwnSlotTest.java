@@ -41,7 +41,7 @@ class OwnSlotTest {
                             "CREATE TYPE public.mood AS ENUM ('calm'); CREATE TABLE public.t (m public.mood); CREATE PUBLICATION @mirror@ FOR TABLE public.t"));
             long start = SlotState.createAnew(link);
             link.run("BEGIN; ALTER TYPE public.mood RENAME VALUE 'calm' TO 'serene'");
-            open.run("BEGIN; INSERT INTO public.t VALUES ('calm')");
+            open.run("BEGIN; SET LOCAL idle_in_transaction_session_timeout = 0; INSERT INTO public.t VALUES ('calm')");
             link.run("COMMIT");
             for (int step = 0; step < 4; step++) {
                 link.run("CHECKPOINT");

@@ -1,0 +1,13 @@
+# A frozen command kept its transaction and locks
+
+**Found by** a tester (a model), reading [the fix for a paused capture node](paused-capture-kept-a-queued-lock.md).
+
+**How it showed.** `postgres install`, `uninstall`, `check` or `verify` was suspended, or lost its link. Its session stayed idle in a transaction without limit. `verify` held vacuum back, and the others held locks on Tidewater's own tables, for which the application's DDL waited.
+
+**Cause.** Every connection switched the server's time-out off, and only some of capture's set one again.
+
+**Fix.** Every connection has the limit of 15 s, and the separate settings went. The transactions that wait for work elsewhere, as `verify`'s does for its readers, send an empty query each second. `uninstall` also limits its idle session, whose lock keeps capture out.
+
+**Cost.** A command that was suspended for over 15 s fails, and must be run again.
+
+**Test.** `AbandonedTransactionTest`.
