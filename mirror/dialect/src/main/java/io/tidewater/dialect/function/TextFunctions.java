@@ -103,14 +103,7 @@ final class TextFunctions {
                         "CASE WHEN $2 < 0 AND $0 || $1 IS NOT NULL THEN " + EngineErrors.raise(Texts.negativeLength())
                                 + " WHEN $1 >= 1 THEN substring($0, $1, $2) WHEN $1::BIGINT + $2 > 0 THEN left($0, $1 + $2 - 1) WHEN $1::BIGINT + $2 <= 0 THEN left($0, 0) END")
                 .javaOfAll(new TextPart(a -> Utf8Spans.substring(a.whole(1), a.whole(2))));
-        table.scalar("substring(text, text, text)").as("substring($1, similar_to_escape(\"#undivided\"($2, $3), $3))");
-        table.scalar("#undivided(text, text) text").java((String pattern, String escape) -> {
-            if (!escape.isEmpty() && pattern.contains(escape + '"')) {
-                throw PgException.unsupported("extracting a part of a SIMILAR pattern")
-                        .withHint("Use a regular expression.");
-            }
-            return pattern;
-        });
+        table.scalar("substring(text, text, text)").as("substring($1, similar_to_escape($2, $3))");
         table.scalar("left(text, int4) text")
                 .fast("left($0, $1)")
                 .javaOfAll(new TextPart(a -> Utf8Spans.left(a.whole(1))));

@@ -7,12 +7,17 @@ import com.google.common.base.Splitter;
 import io.tidewater.base.Work;
 import io.tidewater.pgsql.PgException;
 import io.tidewater.pgsql.SqlState;
-import java.util.function.IntFunction;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 
 /** Rewrites the patterns of LIKE and SIMILAR TO. */
 public final class LikePatterns {
     private static final CharMatcher ANY = CharMatcher.is('%');
     private static final CharMatcher SPECIAL = CharMatcher.anyOf("%_\\");
+
+    /** An escaped character, a bracket expression with no lone bracket in it, or any other character. */
+    private static final Pattern SIMILAR_PART =
+            Pattern.compile("\\\\.|\\[\\^?+(?:\\\\.|\\[:\\w+:]|[^\\[\\]\\\\])++]|.", Pattern.DOTALL);
 
     private LikePatterns() {}
 
@@ -94,7 +99,17 @@ public final class LikePatterns {
 
     /** The pattern with a backslash as its escape. */
     public static String withBackslash(String pattern, String escape) {
-        return rewrite(pattern, escape, c -> c == '\\' ? "\\\\" : Character.toString(c));
+        if (Texts.length(escape) > 1) {
+            throw new PgException(SqlState.INVALID_ESCAPE_SEQUENCE, "invalid escape string");
+        }
+        var out = new StringBuilder();
+        boolean escaped = false;
+        for (int c : pattern.codePoints().toArray()) {
+            boolean escapes = !escaped && !escape.isEmpty() && c == escape.codePointAt(0);
+            out.append(escapes ? "\\" : !escaped && c == '\\' ? "\\\\" : Character.toString(c));
+            escaped = escapes;
+        }
+        return out.toString();
     }
 
     /** What every text that matches starts with. */
@@ -103,36 +118,25 @@ public final class LikePatterns {
         return end < 0 ? pattern : pattern.substring(0, end);
     }
 
-    /** The regular expression that means what a pattern of SIMILAR TO does. */
+    /**
+     * The regular expression that means what a pattern of SIMILAR TO does. It refuses a marker of a part, a last lone escape,
+     * and brackets that PostgreSQL's releases may end at different places.
+     */
     public static String similarToRegex(String pattern, String escape) {
-        int[] brackets = {0};
-        String body = rewrite(pattern, escape, c -> {
-            brackets[0] = Math.max(brackets[0] + (c == '[' ? 1 : c == ']' ? -1 : 0), 0);
-            return brackets[0] > 0 && c != '\\'
-                    ? Character.toString(c)
-                    : switch (c) {
-                        case '%' -> ".*";
-                        case '_' -> ".";
-                        case '(' -> "(?:";
-                        case '\\', '.', '^', '$' -> "\\" + Character.toString(c);
-                        default -> Character.toString(c);
-                    };
-        });
-        return "^(?:" + body + ")$";
-    }
-
-    private static String rewrite(String pattern, String escape, IntFunction<String> unescaped) {
-        if (Texts.length(escape) > 1) {
-            throw new PgException(SqlState.INVALID_ESCAPE_SEQUENCE, "invalid escape string");
-        }
-        var out = new StringBuilder();
-        boolean escaped = false;
-        for (int c : pattern.codePoints().toArray()) {
-            boolean escapes = !escaped && !escape.isEmpty() && c == escape.codePointAt(0);
-            out.append(escapes ? "\\" : escaped ? Character.toString(c) : unescaped.apply(c));
-            escaped = escapes;
-        }
-        return out.toString();
+        return SIMILAR_PART
+                .matcher(withBackslash(pattern, escape))
+                .results()
+                .map(part -> switch (part.group()) {
+                    case "%" -> ".*";
+                    case "_" -> ".";
+                    case "(" -> "(?:";
+                    case ".", "^", "$" -> "\\" + part.group();
+                    case "[", "\\", "\\\"" ->
+                        throw PgException.unsupported("this use of a bracket or an escape in a SIMILAR pattern")
+                                .withHint("Use a regular expression.");
+                    default -> part.group();
+                })
+                .collect(Collectors.joining("", "^(?:", ")$"));
     }
 
     /** Whether PostgreSQL fails on a last lone escape depends on how far its matching gets. */

@@ -26,6 +26,9 @@ final class RegexSyntax {
             Pattern.compile("(?<!\\\\)\\((?:\\?:)?((?:[\\w|&/ ,;:=#@-]|\\\\[.?]|(?<=\\|)\\$(?=\\)))+)\\)");
     private static final Pattern OPTIONAL = Pattern.compile("[*?]|\\{0+[,}]");
     private static final Pattern TWICE_OR_MORE = Pattern.compile("\\{0*(?:[2-9]|[1-9]\\d)");
+    private static final Pattern COUNT = Pattern.compile("\\{\\d");
+    private static final Pattern TOO_MANY = Pattern.compile("[1-9]\\d{3}|[3-9]\\d\\d|2[6-9]\\d|25[6-9]");
+    private static final Pattern LOOKAROUND = Pattern.compile("\\(\\?<?[=!]");
     private static final Pattern NEVER = Pattern.compile("\\{0+(?:,0+)?}");
     private static final Pattern ANCHOR = Pattern.compile("[$^]|\\\\[AZmMyY]");
     private static final Pattern REFERENCE = Pattern.compile("\\\\[1-9]");
@@ -72,6 +75,7 @@ final class RegexSyntax {
     /** The source of the last thing read, if that was a group. */
     private String lastGroup = "";
 
+    private boolean canRepeat;
     private boolean repeatsCaptures;
     private boolean nests;
     private boolean repeatsVaryingGroup;
@@ -82,6 +86,9 @@ final class RegexSyntax {
         this.anyCase = anyCase;
         this.source = source;
         this.newlines = newlines;
+        if (source.startsWith("***")) {
+            throw PgException.unsupported("a regular expression that begins with ***");
+        }
         // Java prepares to search for a literal beginning in a time that grows with the square of its length.
         java.append(source.length() > LONG_SOURCE ? PROBE : "");
         while (at < source.length()) {
@@ -161,10 +168,10 @@ final class RegexSyntax {
         MatchResult opening = quantifier == null ? accept(GROUP) : null;
         String group = lastGroup;
         lastGroup = "";
+        boolean operand = canRepeat;
+        canRepeat = false;
         if (quantifier != null) {
-            if (accept(QUANTIFIER) != null) {
-                throw invalid("quantifier operand invalid");
-            }
+            checkRepetition(quantifier.group(), operand);
             noteRepetition(quantifier.group());
             boolean fixed = quantifier.group().matches("\\{\\d+}");
             if (!fixed) {
@@ -194,6 +201,9 @@ final class RegexSyntax {
             emptiness.open(groups.openNumber(), groups.inLookaround());
         } else {
             int start = at;
+            if (begins(COUNT, start)) {
+                throw invalid("invalid repetition count(s)");
+            }
             int c = read();
             alternatives |= c == '|';
             if (c == '|') {
@@ -205,6 +215,9 @@ final class RegexSyntax {
             } else if (!begins(REFERENCE, start)) {
                 emptiness.addPart(!begins(ANCHOR, start));
             }
+            canRepeat = c != '|'
+                    && !begins(ANCHOR, start)
+                    && !LOOKAROUND.matcher(lastGroup).lookingAt();
             java.append(
                     switch (c) {
                         case '\\' -> escape(false);
@@ -216,6 +229,16 @@ final class RegexSyntax {
                         case ')' -> ")";
                         default -> characters(c, c);
                     });
+        }
+    }
+
+    /** Java would repeat nothing, an anchor or another quantifier, and any number of times. */
+    private static void checkRepetition(String quantifier, boolean hasOperand) {
+        if (!hasOperand) {
+            throw invalid("quantifier operand invalid");
+        }
+        if (TOO_MANY.matcher(quantifier).find()) {
+            throw invalid("invalid repetition count(s)");
         }
     }
 

@@ -33,8 +33,9 @@ public record TimeFormat(List<Part> parts) {
             "MONTH|Month|month|MON|Mon|mon|DAY|Day|day|DY|Dy|dy|[AP]M|[ap]m|[AP]\\.M\\.|[ap]\\.m\\."
                     + "|AD|ad|BC|bc|A\\.D\\.|a\\.d\\.|B\\.C\\.|b\\.c\\.|RM|rm|TZH|tzh|TZM|tzm|TZ|tz|OF|of|FX|fx";
     private static final Pattern PART = Pattern.compile(
-            "(?<prefix>FM|fm|TM|tm)?(?:(?<code>" + WORDS + "|" + NUMBERS + "|" + Ascii.toLowerCase(NUMBERS)
-                    + ")(?<suffix>TH|th)?" + "|\"(?<quoted>(?:\\\\.|[^\"])*+)\"?|\\\\(?<quote>\")|(?<other>.))",
+            "(?<last>(?:FM|fm|TM|tm)\\z)|(?<prefix>FM|fm|TM|tm)?(?:(?<code>" + WORDS + "|" + NUMBERS + "|"
+                    + Ascii.toLowerCase(NUMBERS) + ")(?:(?<suffix>TH|th)|SP)?"
+                    + "|\"(?<quoted>(?:\\\\.|[^\"])*+)\"?|\\\\(?<quote>\")|(?<other>.))",
             Pattern.DOTALL);
     private static final LoadingCache<String, TimeFormat> PARSED =
             Caffeine.newBuilder().maximumSize(200).executor(Runnable::run).build(TimeFormat::parse);
@@ -72,6 +73,8 @@ public record TimeFormat(List<Part> parts) {
                 boolean padded =
                         prefix.isEmpty() || (Ascii.equalsIgnoreCase(prefix, "TM") && !code.matches("(?i)month|day"));
                 parts.add(new Part(code, true, padded, Objects.requireNonNullElse(match.group("suffix"), "")));
+            } else if (match.group("last") != null) {
+                parts.add(new Part("", false, true, ""));
             } else {
                 String quoted = match.group("quoted");
                 String text = quoted != null
@@ -149,10 +152,9 @@ public record TimeFormat(List<Part> parts) {
             case "MI" -> number(part, micros % HOUR / MINUTE, 2);
             case "SS" -> number(part, micros % MINUTE / SECOND, 2);
             case "SSSS", "SSSSS" -> number(part, micros / SECOND, 1);
-            case "MS" -> pad(micros % SECOND, 6).substring(0, 3);
-            case "US" -> pad(micros % SECOND, 6);
-            case "FF1", "FF2", "FF3", "FF4", "FF5", "FF6" ->
-                pad(micros % SECOND, 6).substring(0, part.text.charAt(2) - '0');
+            case "MS" -> fraction(part, micros, 3);
+            case "US" -> fraction(part, micros, 6);
+            case "FF1", "FF2", "FF3", "FF4", "FF5", "FF6" -> fraction(part, micros, part.text.charAt(2) - '0');
             case "AM", "PM" -> cased(part, hour % 24 < 12 ? "AM" : "PM");
             case "A.M.", "P.M." -> cased(part, hour % 24 < 12 ? "A.M." : "P.M.");
             case "FX" -> "";
@@ -166,7 +168,8 @@ public record TimeFormat(List<Part> parts) {
         return switch (part.code()) {
             case "TZH" -> sign + pad(Math.abs(offset) / HOUR, 2);
             case "TZM" -> pad(minutes, 2);
-            case "OF" -> sign + number(part, Math.abs(offset) / HOUR, 2) + (minutes == 0 ? "" : ":" + pad(minutes, 2));
+            case "OF" ->
+                sign + pad(Math.abs(offset) / HOUR, part.padded ? 2 : 1) + (minutes == 0 ? "" : ":" + pad(minutes, 2));
             case "TZ" ->
                 zone == null
                         ? ""
@@ -214,8 +217,16 @@ public record TimeFormat(List<Part> parts) {
         return year > 0 ? year : 1 - year;
     }
 
+    private static String fraction(Part part, long micros, int width) {
+        String digits = pad(micros % SECOND, 6).substring(0, width);
+        return withSuffix(part, digits, Long.parseLong(digits));
+    }
+
     private static String number(Part part, long value, int width) {
-        String digits = pad(value, part.padded ? width : 1);
+        return withSuffix(part, pad(value, part.padded ? width : 1), value);
+    }
+
+    private static String withSuffix(Part part, String digits, long value) {
         if (part.suffix.isEmpty()) {
             return digits;
         }
