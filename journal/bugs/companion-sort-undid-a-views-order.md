@@ -8,6 +8,6 @@
 
 **Fix.** A view's scan is never sorted. Its order can also come from another view, a function or a union's arms, so its text does not tell.
 
-**Cost.** Sums of floats over a view [can vary](companion-sums-still-disagree.md) from run to run again.
+**Cost.** Sums of floats over a view varied from run to run again, until [the sort came to follow the view's order](companion-sums-still-disagree.md).
 
 **Test.** The line of `companion-scripts.sql` on `highest_tides`.

@@ -8,7 +8,7 @@
 
 **Fix.** If a statement, or a function or view that it uses, calls `sum`, `avg` or a statistic, `ScanOrder` sorts the scans that may feed it. It goes by the primary key, or else by the columns that are read.
 
-**Tests.** The line of `companion-scripts.sql` on `tides` wants the source's digits. `CompanionIT.twoReadingsOfASumOfFloatsAgree` reads a view, for which the bug [is open again](companion-sums-still-disagree.md).
+**Tests.** The line of `companion-scripts.sql` on `tides` wants the source's digits. `CompanionIT.twoReadingsOfASumOfFloatsAgree` reads a view, which [was mended later](companion-sums-still-disagree.md).
 
 **Cost.** Such a scan is sorted whole before its first row, even under a `LIMIT`, and even if only integers are added.
 

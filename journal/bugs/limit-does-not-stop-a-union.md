@@ -1,9 +1,13 @@
-# A limit does not stop a union that a subquery filters (open)
+# A limit did not stop a union that a subquery filters
 
-**Found by** an independent tester (a model), on recent fixes.
+**Found by** an independent tester (a model), on recent fixes. No release had it.
 
-**How it shows.** `LIMIT 5` over a huge `UNION ALL` with `WHERE q IN (TABLE orgs)` times out. PostgreSQL answers at once.
+**How it showed.** `LIMIT 5` over a huge `UNION ALL` with `WHERE q IN (TABLE orgs)` timed out. PostgreSQL answers at once.
 
-**Cause,** by reading. `Shuffles.happenIn` counts a union's arms as an order, so `Arms.inTurn` puts a sort under the limit.
+**Cause.** Such a limit gets a sort, or [the second arm could come first](fallback-arm-was-sorted-by-value.md). The sort waited for all rows.
 
-**Not tried.** Without that sort, [the second arm could come first](fallback-arm-was-sorted-by-value.md), which is a wrong answer. It has no test.
+**Fix.** `ArmLimits` gives each arm the conditions and the limit, so only those few rows are sorted.
+
+**Tests.** `DifferentialTest.aLimitStopsAUnionThatASubqueryFilters`, and two more cases of `anUncorrelatedLimitTakesTheArmsInTurn`.
+
+**What stays.** An arm with an order of its own, and a union in a shared `WITH` query, are still computed whole.

@@ -22,11 +22,13 @@ import java.util.Collections;
 import java.util.DoubleSummaryStatistics;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -585,7 +587,9 @@ class DifferentialTest {
             strings = {
                 "SELECT true FROM crowd WHERE id = 7 UNION ALL SELECT false LIMIT 1",
                 "SELECT n > (SELECT min(id) FROM pairs WHERE id <= n) FROM (SELECT count(*) AS n FROM crowd UNION ALL SELECT 1) u LIMIT 1",
-                "SELECT n = (SELECT min(id) FROM pairs WHERE id <= n) FROM (SELECT count(*) AS n FROM crowd UNION ALL SELECT 1) u OFFSET 1"
+                "SELECT n = (SELECT min(id) FROM pairs WHERE id <= n) FROM (SELECT count(*) AS n FROM crowd UNION ALL SELECT 1) u OFFSET 1",
+                "SELECT n = 7 FROM (SELECT id AS n FROM crowd WHERE id = 7 UNION ALL SELECT 1 UNION ALL SELECT 2) u WHERE n >= (SELECT min(id) FROM pairs) LIMIT 1",
+                "SELECT n = 2 FROM (SELECT id AS n FROM crowd WHERE id < 9 UNION ALL SELECT 2 UNION ALL SELECT 3) u WHERE n IN (VALUES (2), (3), (8)) LIMIT 1 OFFSET 3"
             })
     void anUncorrelatedLimitTakesTheArmsInTurn(String query) throws SQLException {
         Corpus.execute(mirror.duck, "SET preserve_insertion_order = false"); // As in the heavy lane.
@@ -594,6 +598,15 @@ class DifferentialTest {
         } finally {
             Corpus.execute(mirror.duck, "RESET preserve_insertion_order");
         }
+    }
+
+    /** The first arm has over 20 billion rows. */
+    @Test
+    @Timeout(value = 5, unit = TimeUnit.MINUTES, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+    void aLimitStopsAUnionThatASubqueryFilters() {
+        holdsOfACrowd("""
+                SELECT n > 0 FROM (SELECT c.id + d.id AS n, c.a FROM crowd, (SELECT * FROM crowd) d UNION ALL SELECT 0, 1) u
+                WHERE a IN (SELECT b FROM crowd) LIMIT 4""");
     }
 
     @Test

@@ -204,7 +204,7 @@ public final class Excerpt {
         return viewsAddUp
                         || ScanOrder.mattersTo(texts.getFirst())
                         || definitionsMention(ScanOrder.relationOf(text).name())
-                ? order.sorted(text)
+                ? order.sorted(text, this::hasWord)
                 : scan;
     }
 

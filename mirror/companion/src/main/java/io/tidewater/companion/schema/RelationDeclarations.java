@@ -1,9 +1,9 @@
 package io.tidewater.companion.schema;
 
+import static com.google.common.collect.ImmutableMap.toImmutableMap;
 import static io.tidewater.pgsql.lexer.Quoting.identifier;
 import static io.tidewater.pgsql.lexer.Quoting.literal;
 import static java.util.stream.Collectors.joining;
-import static java.util.stream.Collectors.toMap;
 
 import com.google.common.base.Ascii;
 import com.google.common.collect.Lists;
@@ -162,13 +162,13 @@ final class RelationDeclarations {
                         && table.primaryKey().contains(column.id))
                 .map(Attribute::name)
                 .toList();
-        boolean mayHaveOwnOrder = relation instanceof Relation.SourceView || relation instanceof Relation.OwnView;
-        if (!mayHaveOwnOrder) {
-            excerpt.order.add(
-                    name,
-                    Collections.disjoint(key, closed) ? key : List.of(),
-                    attributes.stream().collect(toMap(Attribute::name, Attribute::type)));
-        }
+        excerpt.order.add(
+                name,
+                Collections.disjoint(key, closed) ? key : List.of(),
+                attributes.stream()
+                        .filter(column -> !closed.contains(column.name))
+                        .collect(toImmutableMap(Attribute::name, Attribute::type)),
+                !(relation instanceof Relation.Table));
         String sql = """
                 CREATE FOREIGN TABLE %1$s (%2$s) SERVER mirror OPTIONS (schema_name %3$s, table_name %4$s);
                 CREATE VIEW %5$s WITH (security_barrier) AS TABLE %1$s %6$s;

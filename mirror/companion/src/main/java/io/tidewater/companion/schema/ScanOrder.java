@@ -3,12 +3,14 @@ package io.tidewater.companion.schema;
 import static io.tidewater.pgsql.lexer.Quoting.identifier;
 import static java.util.stream.Collectors.joining;
 
+import io.tidewater.dialect.analysis.Sequence;
 import io.tidewater.dialect.type.Kind;
 import io.tidewater.dialect.type.SqlType;
 import io.tidewater.pgsql.lexer.Token;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
@@ -20,7 +22,8 @@ final class ScanOrder {
     private static final Pattern ADDS_UP =
             Pattern.compile("sum|avg|corr|variance|stddev|(stddev|var|covar)_(pop|samp)|regr_\\w+");
 
-    private record Columns(List<String> key, Map<String, SqlType> types) {}
+    /** @param types of those that may be read, in their order */
+    private record Columns(List<String> key, Map<String, SqlType> types, boolean ofView) {}
 
     private final Map<ObjectName, Columns> relations = new HashMap<>();
 
@@ -31,8 +34,8 @@ final class ScanOrder {
     }
 
     /** @param key empty unless the user may read all of it */
-    void add(ObjectName relation, List<String> key, Map<String, SqlType> types) {
-        relations.put(relation, new Columns(key, types));
+    void add(ObjectName relation, List<String> key, Map<String, SqlType> types, boolean isView) {
+        relations.put(relation, new Columns(key, types, isView));
     }
 
     /** @param scan as {@code postgres_fdw} writes it */
@@ -41,15 +44,20 @@ final class ScanOrder {
         return ObjectName.type(scan.at(from + 1).text(), scan.at(from + 3).text());
     }
 
-    String sorted(SqlText scan) {
-        Columns columns = relations.getOrDefault(relationOf(scan), new Columns(List.of(), Map.of()));
+    /** @param isNamed whether the statement may use a column. Without a key, all its scans go by those, whichever each one reads. */
+    String sorted(SqlText scan, Predicate<String> isNamed) {
+        Columns columns = relations.getOrDefault(relationOf(scan), new Columns(List.of(), Map.of(), false));
         Stream<String> names = columns.key.isEmpty()
-                ? scan.tokens().subList(1, from(scan)).stream().map(Token::text)
+                ? Stream.concat(
+                        columns.types.keySet().stream().filter(isNamed),
+                        scan.tokens().subList(1, from(scan)).stream().map(Token::text))
                 : columns.key.stream();
-        String order = names.flatMap(
-                        name -> Stream.ofNullable(columns.types.get(name)).map(type -> sortKey(name, type)))
+        String order = names.distinct()
+                .flatMap(name -> Stream.ofNullable(columns.types.get(name)).map(type -> sortKey(name, type)))
                 .collect(joining(", "));
-        return order.isEmpty() ? scan.sql() : scan.sql() + " ORDER BY " + order;
+        return order.isEmpty()
+                ? scan.sql()
+                : scan.sql() + " ORDER BY " + (columns.ofView ? identifier(Sequence.USUAL) + "(), " : "") + order;
     }
 
     private static int from(SqlText scan) {

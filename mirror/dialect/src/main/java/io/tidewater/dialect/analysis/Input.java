@@ -6,6 +6,7 @@ import io.tidewater.dialect.plan.Expr;
 import io.tidewater.dialect.plan.Plan;
 import io.tidewater.dialect.plan.Slot;
 import io.tidewater.dialect.plan.SortKey;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
@@ -44,6 +45,24 @@ record Input(Plan plan, FromNamespace names, List<SortKey> order, Sequence seque
     /** All that is known of the rows' order. */
     Sequence knownOrder() {
         return order.isEmpty() ? sequence : Sequence.by(order);
+    }
+
+    /** An order that keeps all that is known of the rows' own, and leaves none of it to chance. */
+    List<SortKey> steadyOrder(List<SortKey> tieBreakers) {
+        if (Rows.streamsSeries(plan)) {
+            return order;
+        }
+        List<Plan> steps = new ArrayList<>();
+        plan.walk(steps::add);
+        plan.commonTables().forEach(table -> table.plan().walk(steps::add));
+        List<SortKey> keys = new ArrayList<>(knownOrder().keys());
+        if (steps.stream().anyMatch(step -> step instanceof Plan.Combination union && union.all())) {
+            keys.add(Sequence.ARMS);
+        } else if (keys.isEmpty() && sequence.tellsApart(plan)) {
+            keys.addAll(sequence.tables());
+        }
+        keys.addAll(tieBreakers);
+        return keys;
     }
 
     /** The order in which aggregates take the rows. They then collect them all, so of the sequences only short ones count. */

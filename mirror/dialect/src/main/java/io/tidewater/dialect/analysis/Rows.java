@@ -75,7 +75,7 @@ record Rows(Plan.Select select, List<NamedValue> columns, Sequence sequence) {
     }
 
     /** A series alone keeps its order without a sort, which would have to wait for its end. */
-    private static boolean streamsSeries(Plan plan) {
+    static boolean streamsSeries(Plan plan) {
         return plan instanceof Plan.Series
                 || (plan instanceof Plan.Select step && step.keepsOrder() && streamsSeries(step.from()));
     }

@@ -169,9 +169,17 @@ final class SelectAnalyzer {
     private void sortBy(ExpressionAnalyzer expressions) {
 
         order = query.order().stream()
+                .skip(followsUsualOrder() ? 1 : 0)
                 .map(item -> expressions.sortKey(
                         item, output(item.value(), "ORDER BY").orElseGet(() -> key(expressions, item.value()))))
                 .toList();
+    }
+
+    /** See {@link Sequence#USUAL}. */
+    private boolean followsUsualOrder() {
+        return !query.order().isEmpty()
+                && query.order().getFirst().value() instanceof Node.Call call
+                && call.name().equals(Sequence.USUAL);
     }
 
     private Optional<Expr> output(Node node, String clause) {
@@ -369,8 +377,9 @@ final class SelectAnalyzer {
             keepWithTies(limit, offset);
         }
         boolean resorted = windowed && !windowsKeepOrder;
-        List<SortKey> keys =
-                !order.isEmpty() ? from.sequence().after(orderKeys()) : resorted ? List.of() : from.order();
+        List<SortKey> keys = followsUsualOrder()
+                ? from.steadyOrder(orderKeys())
+                : !order.isEmpty() ? from.sequence().after(orderKeys()) : resorted ? List.of() : from.order();
         var arrangement = new Plan.Arrangement(
                 distinctOn.stream()
                         .map(value -> Comparisons.equalityKey(functions, value))

@@ -34,6 +34,13 @@ public record Sequence(List<SortKey> tables, List<SortKey> keys, boolean whole) 
     /** It is no {@link Aggregate}, since a filter may pass it: gaps in the numbers do no harm. */
     private static final Operation PLACE = Operation.sql("place", "row_number() OVER ()");
 
+    /** First in an ORDER BY, this call keeps all that is known of the rows' order, so that the other keys only break its ties. */
+    public static final String USUAL = "#usual";
+
+    /** Stands for the keys that put the arms of a UNION ALL in turn. */
+    public static final SortKey ARMS =
+            SortKey.ascending(Call.of(Operation.sql("arms", "CAST(NULL AS BIGINT)"), SqlType.INT8));
+
     private static final Set<AggregateFunction> IGNORING_PEERS = Set.of(
             AggregateFunction.ROW_NUMBER,
             AggregateFunction.NTILE,

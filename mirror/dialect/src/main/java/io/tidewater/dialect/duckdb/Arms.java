@@ -59,9 +59,17 @@ record Arms(Plan rows, List<SortKey> order, Map<Expr, Integer> nesting) {
                 && !select.outputs().isEmpty()
                 && ((cut.isCut() && select.isCorrelated()) || Shuffles.decideRowsOf(select));
         select = placed(select, withinCorrelated, tables);
-        if (!sorts) {
+        if (cut.order().stream().anyMatch(Sequence.ARMS::equals)) {
+            Arms arms = of(select.from(), tables);
+            List<SortKey> order = cut.order().stream()
+                    .flatMap(key -> key.equals(Sequence.ARMS) ? arms.order.stream() : Stream.of(key))
+                    .toList();
+            return select.reading(arms.rows)
+                    .arranged(new Plan.Arrangement(cut.distinctOn(), order, cut.limit(), cut.offset()));
+        } else if (!sorts) {
             return select;
         }
+        select = withinCorrelated ? select : ArmLimits.pushedDown(select);
         Arms arms = of(select.from(), tables);
         return select.reading(arms.rows)
                 .arranged(new Plan.Arrangement(cut.distinctOn(), arms.orderOf(cut), cut.limit(), cut.offset()));

@@ -23,11 +23,16 @@ final class Shuffles {
 
     static boolean happenIn(Plan rows) {
         return feeds(rows, step -> switch (step) {
-            case Plan.Join join -> feeds(join, Shuffles::givesOrder);
+            case Plan.Join join -> hasOrder(join);
             case Plan.Select select ->
                 feeds(select.from(), input -> givesOrder(input) || isUnionAll(input)) && !select.keepsOrder();
             default -> false;
         });
+    }
+
+    /** Whether more is known of the rows' order than their arms. */
+    static boolean hasOrder(Plan rows) {
+        return feeds(rows, Shuffles::givesOrder);
     }
 
     private static boolean givesOrder(Plan step) {
@@ -41,7 +46,7 @@ final class Shuffles {
         };
     }
 
-    private static boolean isUnionAll(Plan step) {
+    static boolean isUnionAll(Plan step) {
         return step instanceof Plan.Combination union && union.operator() == SetOperator.UNION && union.all();
     }
 

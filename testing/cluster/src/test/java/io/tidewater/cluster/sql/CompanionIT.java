@@ -214,10 +214,6 @@ class CompanionIT {
     }
 
     @Test
-    @KnownBug(
-            value = "The companion adds a view's floats in the order in which its scan delivers them",
-            failsWith = "two sums",
-            intermittent = true)
     void twoReadingsOfASumOfFloatsAgree() throws SQLException {
         try (Connection live = cluster.mirror("live")) {
             assertThat(rows(live, """

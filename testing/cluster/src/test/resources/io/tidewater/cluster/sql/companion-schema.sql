@@ -94,6 +94,9 @@ CREATE FUNCTION count_bound_events() RETURNS bigint RETURN (SELECT count(*) FROM
 CREATE VIEW event_count AS SELECT count_events();
 CREATE TABLE tides AS SELECT id, sin(id) * 1e6 AS height, (id % 7)::text AS place FROM generate_series(1, 300000) id; ALTER TABLE tides ADD PRIMARY KEY (id), SET (parallel_workers = 0);
 CREATE VIEW highest_tides AS SELECT * FROM tides WHERE id <= 3000 ORDER BY height DESC;
+CREATE TABLE drifts AS SELECT id % 5 AS place, md5(id::text) AS name, sin(id) * 1e6 AS x FROM generate_series(1, 3000) id;
+CREATE VIEW all_drifts AS TABLE drifts; CREATE VIEW placed_drifts AS TABLE drifts ORDER BY place; CREATE VIEW low_tides AS SELECT * FROM tides WHERE id <= 3000;
+CREATE VIEW drifts_or_none AS SELECT place, x FROM drifts WHERE place = 4 UNION ALL SELECT -1, -1e9;
 CREATE TABLE legs (a int, b int) PARTITION BY LIST (a); CREATE TABLE legs_all (b int, a int); ALTER TABLE legs ATTACH PARTITION legs_all DEFAULT;
 CREATE ROLE club; CREATE ROLE sponsor; GRANT club TO sponsor WITH ADMIN true; GRANT club TO pool; GRANT club TO pool GRANTED BY sponsor;
 CREATE TABLE twice_granted AS SELECT generate_series(1, 3) AS id; GRANT SELECT ON twice_granted TO pool; ALTER TABLE twice_granted ENABLE ROW LEVEL SECURITY;

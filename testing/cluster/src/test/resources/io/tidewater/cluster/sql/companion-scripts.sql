@@ -59,5 +59,11 @@ SELECT id, CASE WHEN paid THEN at ELSE 'infinity' END - '2024-01-01Z' FROM order
 SELECT o.count FROM orders o ;; SELECT (o).to_jsonb FROM orders o WHERE id = 1 ;; SELECT o.nothing FROM orders o ;; SELECT o.lower FROM orders o
 SELECT place, sum(height), stddev(height), hashtext('') FROM tides GROUP BY 1 ORDER BY 1
 SELECT sum(id), hashtext('') FROM (TABLE highest_tides LIMIT 10) t
+SELECT count(last), hashtext('') FROM (SELECT place, max(name) AS last, sum(x) s FROM drifts GROUP BY 1) a JOIN (SELECT place, sum(x) s FROM drifts GROUP BY 1) b USING (place, s)
+SELECT count(last), hashtext('') FROM (SELECT place, max(name) AS last, sum(x) s FROM all_drifts GROUP BY 1) a JOIN (SELECT place, sum(x) s FROM all_drifts GROUP BY 1) b USING (place, s)
+SELECT count(last), hashtext('') FROM (SELECT place, max(name) AS last, sum(x) s FROM placed_drifts GROUP BY 1) a JOIN (SELECT place, sum(x) s FROM placed_drifts GROUP BY 1) b USING (place, s)
+SELECT sum(height), hashtext('') FROM low_tides
+SELECT sum(place), hashtext('') FROM (TABLE drifts_or_none LIMIT 3) t
+SELECT sum(place), hashtext('') FROM (SELECT place FROM placed_drifts OFFSET 2990) t
 SET search_path = public, ext ;; SELECT round(earth_distance(ll_to_earth(id, 0), ll_to_earth(0, 0))) FROM customers ORDER BY 1
 SET app.x = 7 ;; SELECT told('app.x'), told('app.y')
