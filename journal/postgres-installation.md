@@ -20,8 +20,8 @@
 | Publishing beside a writer before 15.13, 16.9 and 17.5 | The table is locked against writers while it is added. On 17.4 beside four writers, 0.2.0 had 1,634 of 3,058 rows, and this has 3,826 of 3,826. Refusing such servers* would stop writes at the guard after an upgrade. |
 | A new partition waited for the publication's lock | Partitions are published through their root. A pool of publications* would also help plain tables, but a slot cannot name one that is younger than its backlog. |
 
-The guard stops at half of `max_slot_wal_keep_size`, since it cannot refuse vacuum, other tables or a running statement. `source.max_backlog` counts from the confirmed place, not from the
-slot's restart point*, so that one forgotten transaction cannot stop a healthy database.
+The guard stops at half of `max_slot_wal_keep_size`, since it cannot refuse vacuum, other tables or a running statement. `source.max_backlog` first counted from the confirmed place, so that one forgotten
+transaction could not stop a healthy database. It [now counts from the slot's restart point](bugs/idle-transaction-held-log-without-bound.md).
 
 ## PostgreSQL's regression scripts
 

@@ -17,7 +17,7 @@ public final class Settings {
     // Source
     public static final Setting<OptionalLong> SOURCE_MAX_BACKLOG = automaticBytes(
             "source.max_backlog",
-            "Log that the source holds for capture, open transactions included. In PostgreSQL those may hold four times as much. `auto` is 32GB, or less on a small disk.");
+            "Log that the source holds for capture, open transactions included. `auto` is 32GB, or less on a small disk.");
     public static final Setting<Long> SOURCE_MAX_PENDING_ROWS =
             count("source.max_pending_rows", "1000000000", "Rows that apply has not reached.");
     public static final Setting<Long> SOURCE_FOLLOWER_CAPTURE_RATE = count(

@@ -15,6 +15,7 @@ import io.tidewater.postgres.install.Installation;
 import io.tidewater.postgres.install.LateTables;
 import io.tidewater.postgres.install.Leftovers;
 import io.tidewater.postgres.install.LockQueue;
+import io.tidewater.postgres.install.LogBound;
 import io.tidewater.postgres.install.OtherMirror;
 import io.tidewater.postgres.install.Receipts;
 import io.tidewater.postgres.install.Refusals;
@@ -239,7 +240,11 @@ final class Housekeeper implements Copier.Requests, AutoCloseable {
                 health = SlotState.find(link)
                         .map(slot -> new Health(endOfLog, slot, missing, others, behind, environment.nanoTime()));
                 tickOnRequest(link);
-                restartPoints.mark(endOfLog);
+                if (LogBound.isFillingUp(link)) {
+                    restartPoints.markNow(); // Log that the mirror has confirmed counts until the slot can let it go.
+                } else {
+                    restartPoints.mark(endOfLog);
+                }
             }
         }
     }

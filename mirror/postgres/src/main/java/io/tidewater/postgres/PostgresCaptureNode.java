@@ -32,8 +32,6 @@ import java.util.function.Supplier;
 
 /** Runs capture beside a real PostgreSQL. Its disk is only a cache: all its state is in the metalog. */
 public final class PostgresCaptureNode implements Node {
-    private static final long USUALLY_HELD_BYTES = 192 << 20;
-
     /** Of the bound on retained log, the share at which the operator is warned. */
     private static final double WARNING_SHARE = 0.75;
 
@@ -208,10 +206,10 @@ public final class PostgresCaptureNode implements Node {
         }
         long headroom = health.slot().bytesUntilLost().orElse(Long.MAX_VALUE);
         long retained = health.endOfLog() - health.slot().restartPoint();
-        if (backlog <= WARNING_SHARE * bound && retained - backlog > Math.max(bound, USUALLY_HELD_BYTES)) {
+        if (backlog <= WARNING_SHARE * bound && retained > WARNING_SHARE * bound) {
             warnings.add(
-                    "An open transaction makes PostgreSQL hold %d MB of log for the mirror. End the oldest one in pg_stat_activity or pg_prepared_xacts."
-                            .formatted(retained >> 20));
+                    "PostgreSQL holds %d MB of log for the mirror, and source.max_backlog is %d MB. An open transaction keeps all log since its first write: end the oldest in pg_stat_activity or pg_prepared_xacts."
+                            .formatted(retained >> 20, bound >> 20));
         }
         if (retained > WARNING_SHARE * ((double) retained + headroom)) {
             warnings.add(

@@ -2,7 +2,6 @@ package io.tidewater.postgres;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.tidewater.base.ClusterConfig;
 import io.tidewater.base.Environment;
@@ -46,33 +45,34 @@ class GuardTest extends OnEachVersion {
         rig.sql("INSERT INTO outside VALUES (1)");
 
         rig.store.follow((verb, key) -> FaultyStore.Fault.NONE);
-        awaitSlot();
+        awaitHeldBelow(1 << 20);
         rig.sql("DELETE FROM t WHERE id > 1");
         assertThat(rig.contents()).isEqualTo(Map.of("t", List.of("1")));
 
         rig.sql("INSERT INTO outside SELECT generate_series(1, 100000)");
-        awaitSlot(); // It moves although no mirrored table changes.
+        awaitHeldBelow(1 << 20); // It moves although no mirrored table changes.
     }
 
     @Test
-    void logThatAnIdleTransactionHoldsIsBoundedToo() {
+    void logThatAnIdleTransactionHoldsCountsTowardsTheBound() {
         rig.sql("CREATE TABLE t (id serial PRIMARY KEY)");
         rig.set("source.max_backlog", "40MB");
         rig.start();
         try (SourceConnection idle = SourceDatabase.of(rig.config()).connect()) {
             idle.run("BEGIN; INSERT INTO public.t DEFAULT VALUES");
-            for (int segment = 0; segment < 17; segment++) {
-                if (segment < 8) {
-                    rig.sql("INSERT INTO t DEFAULT VALUES");
-                }
+            rig.sql("INSERT INTO t DEFAULT VALUES");
+            for (int segment = 0; segment < 4; segment++) {
                 rig.tick();
                 rig.sql("SELECT pg_switch_wal()");
                 awaitSlot();
             }
             assertRefused("INSERT INTO t DEFAULT VALUES", "source.max_backlog");
             rig.awaitProblem("An open transaction");
+            assertThat(LogBound.measure(idle).orElseThrow().describe().getFirst())
+                    .contains("is refusing writes");
         }
-        Eventually.until("writes resume", () -> catchThrowable(() -> rig.sql("INSERT INTO t DEFAULT VALUES")) == null);
+        awaitHeldBelow(10 << 20);
+        rig.sql("INSERT INTO t DEFAULT VALUES");
     }
 
     @Test
@@ -310,7 +310,7 @@ class GuardTest extends OnEachVersion {
 
     private void growBacklogTo(int bytes, String slot) {
         rig.sql("""
-                SELECT pg_logical_emit_message(true, 'test', repeat('x', (%d - (pg_current_wal_lsn() - confirmed_flush_lsn))::int))
+                SELECT pg_logical_emit_message(true, 'test', repeat('x', (%d - (pg_current_wal_lsn() - restart_lsn))::int))
                 FROM pg_replication_slots WHERE slot_name = '%s'""".formatted(bytes, slot));
     }
 
@@ -327,6 +327,17 @@ class GuardTest extends OnEachVersion {
                 .cause()
                 .isInstanceOfSatisfying(
                         SQLException.class, e -> assertThat(e.getSQLState()).isEqualTo("53000"));
+    }
+
+    private void awaitHeldBelow(int bytes) {
+        awaitSlot();
+        Eventually.until(
+                "the slot has let its log go",
+                () -> rig.query(
+                                "SELECT 1 FROM pg_replication_slots WHERE slot_name = '%s' AND pg_current_wal_lsn() - restart_lsn < %d"
+                                        .formatted(
+                                                SourceDatabase.of(rig.config()).name(), bytes))
+                        .equals(List.of("1")));
     }
 
     private void awaitSlot() {

@@ -12,7 +12,7 @@ import java.util.Optional;
  * How near PostgreSQL is to refusing writes for the mirror's sake.
  *
  * @param backlog the log that the mirror has not confirmed, in bytes
- * @param used the log that counts against the nearer limit
+ * @param used the log that the slot holds, which is more beside an open transaction
  * @param room how much more may be written; negative past the bound
  * @param setByServer whether {@code max_slot_wal_keep_size} is the nearer limit
  * @param bytesPerSecond how fast log is being written
@@ -36,8 +36,7 @@ public record LogBound(
                 .query(
                         """
                         SELECT (@mirror@.settings() -> 'guard')::boolean, backlog, least(by_setting, by_server), by_server < by_setting,
-                          CASE WHEN by_server < by_setting THEN (SELECT pg_current_wal_lsn() - restart_lsn
-                            FROM pg_replication_slots WHERE slot_name = '@mirror@') ELSE backlog END
+                          (SELECT pg_current_wal_lsn() - restart_lsn FROM pg_replication_slots WHERE slot_name = '@mirror@')
                         FROM @mirror@.log_room()
                         """,
                         row -> new LogBound(
@@ -63,6 +62,12 @@ public record LogBound(
         }
     }
 
+    /** Whether the slot holds over a quarter of {@code source.max_backlog}. */
+    public static boolean isFillingUp(SourceConnection link) {
+        return link.test(
+                "SELECT EXISTS (SELECT FROM @mirror@.log_room() WHERE by_setting < 0.75 * (@mirror@.settings() ->> 'max_backlog')::bigint)");
+    }
+
     public boolean refusesWrites() {
         return guarded && room < 0;
     }
@@ -75,11 +80,15 @@ public record LogBound(
     public List<String> describe() {
         if (!guarded) {
             return List.of("PostgreSQL holds %s of log for the mirror, without a bound, because source.guard is off."
-                    .formatted(size((double) backlog)));
+                    .formatted(size((double) used)));
         }
         return List.of(
                 room < 0
-                        ? "PostgreSQL is refusing writes to mirrored tables until the mirror catches up."
+                        ? "PostgreSQL is refusing writes to mirrored tables until %s."
+                                .formatted(
+                                        2 * backlog > used + room
+                                                ? "the mirror catches up"
+                                                : "its oldest open transaction ends")
                         : "If the mirror stalls, PostgreSQL refuses writes to mirrored tables %s."
                                 .formatted(whenReached()),
                 "To raise the bound, %s. To lift it, `down` and `up --set source.guard=off`."

@@ -1,15 +1,10 @@
 -- Slows writes while the mirror is far behind, and then refuses them.
--- The most log that the slot may hold for an open transaction. It is far above the bound, since the mirror may be current,
--- and a long transaction at the peak must not stop the others. A slot also holds the last few seconds' log without one.
-CREATE OR REPLACE FUNCTION @mirror@.max_held_log () RETURNS bigint LANGUAGE sql STABLE AS $$
-  SELECT least(greatest(4 * (@mirror@.settings() ->> 'max_backlog')::numeric, 256 << 20), 4e18)::bigint
-$$;
-
--- How much more log may be written until then. No row means that no log is held for this database: it is a copy, or the
+-- How much more log may be written until then. All that the slot holds counts, also what an open transaction makes it keep.
+-- No row means that no log is held for this database: it is a copy, or the
 -- slot is lost. Of max_slot_wal_keep_size, half is left for running statements and for what the guard cannot refuse.
 CREATE OR REPLACE FUNCTION @mirror@.log_room () RETURNS TABLE (backlog bigint, by_setting bigint, by_server bigint) LANGUAGE sql STABLE AS $$
   SELECT (pg_current_wal_lsn() - confirmed_flush_lsn)::bigint,
-    (@mirror@.settings() ->> 'max_backlog')::bigint - (pg_current_wal_lsn() - confirmed_flush_lsn)::bigint,
+    (@mirror@.settings() ->> 'max_backlog')::bigint - (pg_current_wal_lsn() - restart_lsn)::bigint,
     (safe_wal_size - (pg_current_wal_lsn() - restart_lsn)::bigint) / 2
   FROM pg_get_replication_slots() JOIN pg_database d ON d.oid = datoid
   WHERE slot_name = '@mirror@' AND datname = current_database() AND wal_status <> 'lost'
@@ -43,10 +38,9 @@ BEGIN
   SELECT format('SELECT pg_catalog.pg_lsn_ge(pg_catalog.pg_current_wal_lsn(), %L)' ||
       ' OR (pg_catalog.timestamptz_gt(pg_catalog.pg_conf_load_time(), %L) OR pg_catalog.timestamptz_ne(pg_catalog.pg_postmaster_start_time(), %L))' ||
       ' AND pg_catalog.textne(pg_catalog.current_setting(%L), %L)',
-    coalesce(min(since - (since - '0/0') % (bound / 8 + 1) + bound / 2), '0/0'),
+    coalesce(min(restart_lsn - (restart_lsn - '0/0') % (bound / 8 + 1) + bound / 2), '0/0'),
     to_json(pg_conf_load_time()) #>> '{}', to_json(pg_postmaster_start_time()) #>> '{}', 'max_slot_wal_keep_size', kept) INTO body
-  FROM pg_get_replication_slots(), LATERAL (VALUES (confirmed_flush_lsn, (@mirror@.settings() ->> 'max_backlog')::bigint),
-    (restart_lsn, @mirror@.max_held_log()), (restart_lsn, nullif(pg_size_bytes(kept), -1) / 2)) bounds(since, bound)
+  FROM pg_get_replication_slots(), LATERAL (VALUES ((@mirror@.settings() ->> 'max_backlog')::bigint), (nullif(pg_size_bytes(kept), -1) / 2)) bounds(bound)
   WHERE slot_name = '@mirror@';
   IF NOT EXISTS (SELECT FROM pg_proc WHERE oid = '@mirror@.may_be_near_bound'::regproc AND prosrc = body) THEN
     PERFORM @mirror@.write_state(format('CREATE OR REPLACE FUNCTION @mirror@.may_be_near_bound() RETURNS boolean LANGUAGE sql AS %L', body));
@@ -62,20 +56,20 @@ SET
 DECLARE
   limit_name text;
   share_left float8;
+  is_behind boolean;
 BEGIN
-  SELECT name, room::float8 / greatest(bound, 1) INTO limit_name, share_left FROM @mirror@.log_room(), LATERAL (VALUES
-    ('source.max_backlog', by_setting, backlog + by_setting),
+  SELECT name, room::float8 / greatest(bound, 1), 2 * backlog > bound INTO limit_name, share_left, is_behind FROM @mirror@.log_room(), LATERAL (VALUES
+    ('source.max_backlog', by_setting, (@mirror@.settings() ->> 'max_backlog')::bigint),
     ('half of max_slot_wal_keep_size', by_server, pg_size_bytes(current_setting('max_slot_wal_keep_size')) / 2)) limits(name, room, bound)
   WHERE (@mirror@.settings() -> 'guard')::boolean ORDER BY 2 LIMIT 1;
-  IF share_left < 0 THEN
+  IF share_left < 0 AND is_behind THEN
     RAISE insufficient_resources USING
       MESSAGE = format('the mirror is more than %s behind, so writes to mirrored tables are refused', limit_name),
       HINT = '`tidewater status` says why, and how to raise or lift the bound.';
-  ELSIF share_left IS NOT NULL AND EXISTS (SELECT FROM pg_get_replication_slots()
-      WHERE slot_name = '@mirror@' AND pg_current_wal_lsn() - restart_lsn > @mirror@.max_held_log()) THEN
+  ELSIF share_left < 0 THEN
     RAISE insufficient_resources USING
-      MESSAGE = 'an open transaction holds over four times source.max_backlog of log, so writes to mirrored tables are refused',
-      HINT = 'End the oldest transaction in pg_stat_activity or pg_prepared_xacts, or raise source.max_backlog.';
+      MESSAGE = format('the mirror''s slot holds more than %s of log, so writes to mirrored tables are refused', limit_name),
+      HINT = 'An open transaction keeps all log since its first write. End the oldest in pg_stat_activity or pg_prepared_xacts, or raise the bound.';
   ELSIF share_left < 0.25 AND current_setting('@mirror@.slowed', true) IS DISTINCT FROM 'on' THEN
     PERFORM set_config('@mirror@.slowed', 'on', true), pg_sleep(0.1 * (1 - share_left / 0.25));
   END IF;

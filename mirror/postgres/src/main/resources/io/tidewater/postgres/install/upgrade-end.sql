@@ -3,7 +3,7 @@ DO $$ BEGIN
   PERFORM @mirror@.keep('former_notes', coalesce(jsonb_object_agg(key, value), '{}'))
   FROM jsonb_each(@mirror@.former_notes()) WHERE NOT @mirror@.owns(key::oid);
   DROP FUNCTION IF EXISTS @mirror@.prepare, @mirror@.announce_all, @mirror@.note_exclusions, @mirror@.restore_identity, @mirror@.spellings(oid),
-    @mirror@.may_use_whole_join;
+    @mirror@.may_use_whole_join, @mirror@.max_held_log;
   BEGIN
     DROP TABLE IF EXISTS @mirror@.settings, @mirror@.excluded_columns, @mirror@.former_identities, @mirror@.history;
   -- pg_dump may hold them for hours. Nothing reads them any more, and capture tries again.
