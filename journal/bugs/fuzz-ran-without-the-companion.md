@@ -4,7 +4,9 @@
 
 **Cause.** At seed 9029 the companion's `avg` of intervals overflows, and the source's does not. The rows come in another order, and so does the running sum.
 
-**Fix.** The companion is on again. Its answers do not count towards the floor of equal ones, which so still measures the dialect.
-The judge excuses such an error only if PostgreSQL raises it too for the same query on the rows in the order of their key, which is [the companion's](companion-sums-varied.md).
+**Fix.** The campaign runs without the companion, as it did, and then asks each query that got no equal rows again with the companion on.
+The judge excuses an overflow only in a query that the mirror had refused and that has `sum` or `avg`, and only if PostgreSQL raises it too on the rows in the order of their key, which is [the companion's](companion-sums-varied.md).
 
-**Test.** `FuzzIT`, with the same seeds.
+**Tried first.** One run with the companion on. Its retry of a failed statement then hid errors of the dialect, and the excuse held for any query.
+
+**Test.** `FuzzIT`, with the same seeds, and `JudgeTest.onlyASumInTheCompanionMayOverflowInTheOrderOfTheKey`.

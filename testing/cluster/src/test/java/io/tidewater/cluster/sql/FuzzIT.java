@@ -15,6 +15,7 @@ import io.tidewater.testkit.fuzz.Verdict.Outcome;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -26,7 +27,8 @@ class FuzzIT {
             ? List.of(campaign("query", 10_000), campaign("ledger_query", 500))
             : List.of(campaign(System.getProperty("fuzz.kind"), 10_000));
 
-    private static final String COMPANION_RUNS = "companion_runs_total";
+    /** The companion would answer what the dialect refuses or fails on, and so hide both. */
+    private static final List<String> OPTIONS = List.of("--query-nodes=1", "--set=companion.programs=off");
 
     private static Campaign campaign(String kind, long queries) {
         return new Campaign(
@@ -38,23 +40,37 @@ class FuzzIT {
 
     @Test
     void noGeneratedQueryGetsAnotherAnswer(@TempDir Path folder) throws Exception {
-        MirroredPostgres.with(folder, LOCALE, Samples::create, Samples::change, both -> {
+        MirroredPostgres.with(folder, LOCALE, OPTIONS, Samples::create, Samples::change, both -> {
             for (QueryExecutor executor : QueryExecutor.values()) {
                 knownCasesAgree(both, executor);
             }
+            List<Campaign> rests = new ArrayList<>();
             for (Campaign campaign : CAMPAIGNS) {
-                long earlier = both.total(COMPANION_RUNS);
-                Report report = both.compare(campaign, LOCALE);
-                long ofCompanion = both.total(COMPANION_RUNS) - earlier;
-                report.save(Path.of("target", "differential", "fuzz.txt"));
-
-                assertThat(report.describe(Outcome.DIFFERENT)).as("%s", report).isEmpty();
+                Report report = assertNoDifference(both, campaign, "fuzz.txt");
                 // Single seeds are run to reproduce a finding, and may well be refused.
-                assertThat(Math.max(0, report.count(Outcome.EQUAL) - ofCompanion))
+                assertThat((long) report.count(Outcome.EQUAL))
                         .as("%s", report)
                         .isGreaterThanOrEqualTo(campaign.queries() / 100 * 70 * QueryExecutor.values().length);
+                rests.add(campaign.restOf(report));
+            }
+
+            // As it ships. Only a statement that has failed can reach the companion.
+            both.cluster().run("down").succeeded();
+            both.cluster().run("up", "--set=companion.programs=auto").succeeded();
+            for (Campaign rest : rests) {
+                assertNoDifference(both, rest, "fuzz-with-companion.txt");
+            }
+            if (System.getProperty("fuzz.queries") == null) {
+                assertThat(both.total("companion_runs_total")).isPositive();
             }
         });
+    }
+
+    private static Report assertNoDifference(MirroredPostgres both, Campaign campaign, String file) throws Exception {
+        Report report = both.compare(campaign, LOCALE);
+        report.save(Path.of("target", "differential", file));
+        assertThat(report.describe(Outcome.DIFFERENT)).as("%s", report).isEmpty();
+        return report;
     }
 
     private static void knownCasesAgree(MirroredPostgres both, QueryExecutor executor) throws SQLException {

@@ -32,14 +32,15 @@ record Judge(Connection postgres, Connection tidewater, Function<Probe, Answer> 
     }
 
     Verdict judge(Drawn query) {
-        return judge(query, expected(query));
+        return judge(query, expected(query), false);
     }
 
     Answer expected(Drawn query) {
         return Answer.of(postgres, probe(query.text()));
     }
 
-    Verdict judge(Drawn query, Answer theirs) {
+    /** @param inCompanion whether the mirror is known to refuse the query, so that an error is the companion's */
+    Verdict judge(Drawn query, Answer theirs, boolean inCompanion) {
         Probe probe = probe(query.text());
         if (theirs instanceof Failure failure && failure.sqlState().equals(TIMEOUT)) {
             return Verdict.of(Outcome.TOO_SLOW, "");
@@ -47,7 +48,7 @@ record Judge(Connection postgres, Connection tidewater, Function<Probe, Answer> 
         Answer ours = Answer.of(tidewater, probe);
         var errors = new OpenErrors(postgres, query);
         if (ours instanceof Failure failure) {
-            return judgeFailure(theirs, failure, errors);
+            return judgeFailure(theirs, failure, errors, inCompanion);
         } else if (theirs instanceof Failure failure) {
             return errors.decideNothing(failure, (Table) ours)
                     ? Verdict.of(Outcome.ONE_SKIPPED_AN_ERROR, "Tidewater skipped " + failure.sqlState())
@@ -77,7 +78,7 @@ record Judge(Connection postgres, Connection tidewater, Function<Probe, Answer> 
                 && Verdicts.difference(table, ours, probe.isOrdered(), 0).isEmpty();
     }
 
-    private static Verdict judgeFailure(Answer theirs, Failure ours, OpenErrors errors) {
+    private static Verdict judgeFailure(Answer theirs, Failure ours, OpenErrors errors, boolean inCompanion) {
         String state = ours.sqlState();
         if (theirs instanceof Failure failure && failure.sqlState().equals(state) && !state.startsWith("XX")) {
             return Verdict.of(Outcome.BOTH_FAILED, state);
@@ -93,7 +94,7 @@ record Judge(Connection postgres, Connection tidewater, Function<Probe, Answer> 
                             state + " for " + failure.sqlState(),
                             "expected " + failure.message() + "\n     but got " + ours.message());
         }
-        return errors.canRaise(ours) || errors.arisesInOrderOfKey(ours)
+        return errors.canRaise(ours) || (inCompanion && errors.sumOverflowsInOrderOfKey(ours))
                 ? Verdict.of(Outcome.ONE_SKIPPED_AN_ERROR, "PostgreSQL skipped " + state)
                 : new Verdict(Outcome.DIFFERENT, "failed with " + state, ours.message());
     }

@@ -11,6 +11,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -22,6 +24,8 @@ import java.util.stream.Stream;
  */
 final class OpenErrors {
     private static final int STAND_INS = 6;
+    private static final Set<String> OVERFLOWS = Set.of("22003", "22008");
+    private static final Pattern SUM = Pattern.compile("\\b(sum|avg)\\(");
 
     private final Connection postgres;
     private final Drawn query;
@@ -42,12 +46,14 @@ final class OpenErrors {
                 && query.drawn().anyMatch(part -> failures(part, failure).containsValue(failure.sqlState()));
     }
 
-    /** Whether PostgreSQL raises it too once it meets the rows in the companion's order. A sum of intervals can overflow on its way. */
-    boolean arisesInOrderOfKey(Failure failure) {
+    /** Whether it is an overflow in a query with a sum, which PostgreSQL raises too once it meets the rows in the companion's order. */
+    boolean sumOverflowsInOrderOfKey(Failure failure) {
         String sorted = "WITH samples AS (TABLE samples ORDER BY id) SELECT * FROM (%s) q".formatted(query.text());
-        return arisesFromData(failure)
+        return OVERFLOWS.contains(failure.sqlState())
+                && SUM.matcher(query.text()).find()
                 && Answer.of(postgres, Judge.probe(sorted)) instanceof Failure theirs
-                && theirs.sqlState().equals(failure.sqlState());
+                && theirs.sqlState().equals(failure.sqlState())
+                && failure.message().contains(theirs.message());
     }
 
     /** Whether a query that fails in PostgreSQL has this fault too, which shows on some row or once the others are mended. */

@@ -3,6 +3,7 @@ package io.tidewater.testkit.fuzz;
 import com.google.common.collect.ConcurrentHashMultiset;
 import com.google.common.collect.Multiset;
 import com.google.common.io.MoreFiles;
+import io.tidewater.testkit.QueryExecutor;
 import io.tidewater.testkit.fuzz.Verdict.Outcome;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -23,6 +24,17 @@ public final class Report {
     private final Multiset<Outcome> outcomes = ConcurrentHashMultiset.create();
     private final Multiset<Group> groups = ConcurrentHashMultiset.create();
     private final Map<Group, String> examples = new ConcurrentHashMap<>();
+    private final Map<Long, Map<QueryExecutor, Outcome>> unequal = new ConcurrentHashMap<>();
+
+    void note(long seed, QueryExecutor executor, Outcome outcome) {
+        if (outcome != Outcome.EQUAL) {
+            unequal.computeIfAbsent(seed, _ -> new ConcurrentHashMap<>()).put(executor, outcome);
+        }
+    }
+
+    Map<QueryExecutor, Outcome> unequalOutcomes(long seed) {
+        return unequal.getOrDefault(seed, Map.of());
+    }
 
     void add(Outcome outcome, String name, String example) {
         outcomes.add(outcome);

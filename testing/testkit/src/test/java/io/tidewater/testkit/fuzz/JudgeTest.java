@@ -5,9 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidewater.testkit.TestPostgres;
 import io.tidewater.testkit.corpus.Answer;
 import io.tidewater.testkit.corpus.Answer.Table;
+import io.tidewater.testkit.corpus.Corpus;
 import io.tidewater.testkit.corpus.Probe;
+import io.tidewater.testkit.fuzz.Phrase.Drawn;
 import io.tidewater.testkit.fuzz.Verdict.Outcome;
 import java.sql.Connection;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiFunction;
 import org.junit.jupiter.api.Test;
 
 class JudgeTest {
@@ -24,6 +29,28 @@ class JudgeTest {
             assertThat(outcome(postgres, STALE, "x.id")).isEqualTo(Outcome.POSTGRES_CONTRADICTS_ITSELF);
             // The subquery rightly keeps the null from being folded, which would leave one row.
             assertThat(outcome(postgres, "SELECT generate_series(1, 3) + %s FROM (SELECT NULL::int AS n) s", "s.n"))
+                    .isEqualTo(Outcome.DIFFERENT);
+        }
+    }
+
+    @Test
+    void onlyASumInTheCompanionMayOverflowInTheOrderOfTheKey() throws Exception {
+        try (var server = TestPostgres.start(15, "jit = off");
+                Connection postgres = server.connect("postgres");
+                Connection ordered = server.connect("postgres")) {
+            Corpus.execute(postgres, """
+                    CREATE TABLE samples (id int, span interval);
+                    INSERT INTO samples VALUES (3, '-2000000000 days'), (2, '2000000000 days'), (1, '2000000000 days')""");
+            Corpus.execute(ordered, "CREATE TEMP VIEW samples AS TABLE public.samples ORDER BY id");
+            var judge = new Judge(postgres, ordered, probe -> Answer.of(postgres, probe));
+            BiFunction<String, Boolean, Outcome> outcome = (sql, inCompanion) -> {
+                var query = new Drawn(0, "query", null, Map.of(), List.of(), new Phrase.Words(sql));
+                return judge.judge(query, judge.expected(query), inCompanion).outcome();
+            };
+
+            assertThat(outcome.apply("SELECT sum(span) FROM samples", true)).isEqualTo(Outcome.ONE_SKIPPED_AN_ERROR);
+            assertThat(outcome.apply("SELECT sum(span) FROM samples", false)).isEqualTo(Outcome.DIFFERENT);
+            assertThat(outcome.apply("SELECT (SELECT span FROM samples LIMIT 1) + '2000000000 days'", true))
                     .isEqualTo(Outcome.DIFFERENT);
         }
     }
