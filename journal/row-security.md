@@ -53,7 +53,7 @@ We feared that DuckDB would compute a function for every row of a hash join's sm
 
 24,000 queries, each with scans that narrow each other and with scans that do not, gave three differences and no leak. In two, PostgreSQL answered with no rows where the
 mirror denied a column: its planner had dropped a subquery beside a table that shows the role nothing. In the third, DuckDB handed a join's bounds to a table below a `LIMIT`.
-It does that only for tables of its own, which the test had and the mirror has not. The same queries are right on a cluster, and the test turns that rewrite off for its own tables. DuckDB's C interface, by which the mirror scans, has no way to pass a filter, and `WorkerTest.noBoundOfAJoinReachesAScanBelowALimit` watches that.
+It does that only for tables of its own, which the test had and the mirror has not. The same queries are right on a cluster, and the test's scans are now materialized, so that they take none either. DuckDB's C interface, by which the mirror scans, has no way to pass a filter, and `WorkerTest.noBoundOfAJoinReachesAScanBelowALimit` watches that.
 
 The portal with a membership table and `is_member(customer_id)`, a `SECURITY DEFINER` function, in place of the three tenant policies, was answered rightly too. At 300,000 rows it
 took 20.7 and 15.8 ms a query, against 23.7 and 19.4 for the plain policies just before, on the same loaded machine.

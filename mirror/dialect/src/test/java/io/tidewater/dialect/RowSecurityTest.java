@@ -61,9 +61,6 @@ class RowSecurityTest {
                 CREATE POLICY p ON used USING (id IN (SELECT parent FROM uses));
                 GRANT SELECT ON many, baits, uses, used TO PUBLIC; ANALYZE""");
         mirror = mirrorOf(postgres);
-        // Only DuckDB's own tables take a join's bounds. The engine's WorkerTest shows that real scans do not.
-        Corpus.execute(
-                mirror.duck, "SET GLOBAL disabled_optimizers = getvariable('uncleared') || ',join_filter_pushdown'");
         catalog = server.connect("tenants");
         Corpus.execute(catalog, "SET search_path = ''");
     }

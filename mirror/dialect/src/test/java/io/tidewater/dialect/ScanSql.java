@@ -31,8 +31,11 @@ record ScanSql(Relation.Table table) {
                 .map(join -> " AND f%d IN (SELECT f%d FROM %s)"
                         .formatted(join.columnId(), join.otherColumnId(), rows(translation, binding, join.otherScan())))
                 .collect(Collectors.joining());
-        return "(SELECT true AS present" + outputs + " FROM " + rows(translation, binding, index) + " WHERE true"
-                + partners + (form == Form.OPEN ? ")" : " OFFSET 0)");
+        String open = "(SELECT true AS present" + outputs + " FROM " + rows(translation, binding, index) + " WHERE true"
+                + partners + ")";
+        // DuckDB hands a join's bounds to its own tables, even across a limit. A real scan takes none, and nor does
+        // this.
+        return form == Form.OPEN ? open : "(WITH scanned AS MATERIALIZED (" + open + " OFFSET 0) FROM scanned)";
     }
 
     /** The same rows, with each output in the form in which the mirror stores it. */
