@@ -57,6 +57,14 @@ class SeededMigrationsTest extends OnEachVersion {
     @ParameterizedTest
     @MethodSource("seeds")
     void everyTableThatIsServedIsRight(long seed) throws IOException, SQLException {
+        play(seed);
+    }
+
+    /** A slow machine then holds tables, and so has fewer to compare than under the rig's long wait. */
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void everyTableThatIsServedIsRightUnderTheDefaultWait(long seed) throws IOException, SQLException {
+        assumeTrue(version == 15, "PostgreSQL plays little part in that.");
         rig.set("source.max_table_wait", Settings.SOURCE_MAX_TABLE_WAIT.defaultText());
         play(seed);
     }
