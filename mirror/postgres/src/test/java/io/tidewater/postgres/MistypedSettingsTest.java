@@ -54,7 +54,7 @@ class MistypedSettingsTest extends OnEachVersion {
         rig.stopCapture();
         assertThat(firstWord(new MemoryStore())).contains("pg_drop_replication_slot");
 
-        rig.store.list("", "", 10_000).forEach(object -> rig.store.delete(object.key()));
+        rig.restore(Map.of());
         try (SourceConnection link = SourceDatabase.of(rig.config()).connect()) {
             SlotState.drop(link);
             rig.startCapture();

@@ -65,13 +65,13 @@ class StoreRepairTest extends OnEachVersion {
         rig.sql("CREATE TABLE t AS SELECT 1 AS id");
         rig.start();
         int id = MirrorRig.table(rig.settled(), "t").id();
-        Chain metalog =
-                Metalog.chain(rig.store, Environment.SYSTEM, rig.config().id());
         String copied =
-                "metalog/%020d".formatted(metalog.head().orElseThrow().slot().value());
+                "metalog/%020d".formatted(metalog().head().orElseThrow().slot().value());
         rig.sql("INSERT INTO t VALUES (2)");
         rig.settled();
         rig.stopCapture();
+        rig.restore(rig.backUp());
+        Chain metalog = metalog();
         Entry last = metalog.head().orElseThrow();
         compactThrough(last);
         rig.store.list("metalog/", copied, 1000).forEach(object -> rig.store.delete(object.key()));
@@ -113,6 +113,10 @@ class StoreRepairTest extends OnEachVersion {
                         .foundation()
                         .map(Entry::slot))
                 .contains(slot);
+    }
+
+    private Chain metalog() {
+        return Metalog.chain(rig.store, Environment.SYSTEM, rig.config().id());
     }
 
     private void compactThrough(Entry last) {
