@@ -108,4 +108,4 @@ Both nodes differed from the source in four rare forms:
 Now an absent node counts for 30 s more. Waiting for the whole set to last would have let one flapping node hide another's end. Loading pauses while light queries wait; heavy ones are ignored, since they queue on an idle node too.
 All but the first pass over a node's own tenants goes at 50 tenants a second, an eighth of the measured 400. These rules have tests, but the tester did not measure them at size.
 
-`TenantOwnersIT` rightly turns shapes off. A run's size is judged partly by its time, so on a busy machine the asking node may keep all runs for its own shape. No test yet makes an owner answer `POSITION_PASSED`.
+`TenantOwnersIT` rightly turns shapes off. A run's size is judged partly by its time, so on a busy machine the asking node may keep all runs for its own shape. `TenantOwnersTest` makes an owner answer `POSITION_PASSED`.

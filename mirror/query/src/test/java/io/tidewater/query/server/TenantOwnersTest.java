@@ -270,6 +270,45 @@ class TenantOwnersTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aRunMovesOnIfItsOwnersShapeHasPassedItsPositionUnlessABlockHasFixedThat(boolean inBlock) throws SQLException {
+        nodes.close();
+        nodes.settings = Map.of("query.java_rows", "0", "query.maintained_memory", "0");
+        asker = nodes.start("always");
+        nodes.settings = Map.of("query.java_rows", "0");
+        nodes.policy = _ -> ShapedNode.EAGER;
+        owner = nodes.start("always");
+        try (Connection session = asker.connect("live");
+                Connection there = owner.connect("live");
+                Connection alone = nodes.start("never").connect("live")) {
+            String query = "SELECT count(*), sum(amount) FROM orders WHERE tenant = ?";
+            int tenant = foreignTenant(session);
+            if (inBlock) {
+                rows(session, "BEGIN ISOLATION LEVEL REPEATABLE READ");
+            }
+            rows(session, ordersOf(tenant));
+            String first = rows(session, "SHOW tidewater.position").getFirst();
+            owner.beforeAnswer = _ -> {
+                owner.beforeAnswer = _ -> {};
+                history.advance();
+                Eventually.until("the owner has a shape, which starts at a later position", () -> {
+                    outcome(there, query, tenant);
+                    return owner.count("maintained_answers") > 0;
+                });
+            };
+
+            List<String> answer = outcome(session, query, tenant);
+
+            String position = rows(session, "SHOW tidewater.position").getFirst();
+            assertThat(position.equals(first)).as("it has stayed").isEqualTo(inBlock);
+            rows(alone, ordersOf(tenant));
+            rows(alone, "SET tidewater.as_of = " + position);
+            assertThat(answer).isEqualTo(outcome(alone, query, tenant)).noneMatch(row -> row.startsWith("ERROR"));
+            assertThat(asker.count("owner_answers")).isEqualTo(2);
+        }
+    }
+
     @Test
     void aBlockKeepsItsPositionAndItsClockHoweverFarTheOwnerMovesOn() throws SQLException {
         try (Connection session = asker.connect("live")) {
