@@ -8,7 +8,7 @@
 | `e OPERATOR(pg_catalog.=) 'ab'` ignored case | The parser dropped the schema. | Such an operator takes `citext` as text. |
 | A prepared `email = $1` got `0A000` at every run once the column went from `text` to `citext` | The parameter stays text, and the two types had no comparison. | The operators compare them as text, as PostgreSQL does. |
 
-**Tests.** Three in `RareFormsIT`, which each failed before. Without its fix, `citextMovesToAnotherSchemaAtTheCommit` can pass if capture happens to look in between.
+**Tests.** Three in `RareFormsIT`, which each failed before. `citextMovesToAnotherSchemaAtTheCommit` reads at the commit's own position, so a later look by capture cannot make it pass.
 
 **Cost.** Those two commands lock the tables that have a `citext` column, as the rename of an enum's schema does.
 

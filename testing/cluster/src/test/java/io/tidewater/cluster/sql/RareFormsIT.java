@@ -183,11 +183,19 @@ class RareFormsIT {
         change("CREATE TABLE logins (id int PRIMARY KEY, e ext.citext); INSERT INTO logins VALUES (1, 'Ab')");
         String count = "SELECT count(*) FROM logins WHERE e = 'ab'";
         onBoth("SET search_path = public, renamed");
-        change("ALTER SCHEMA ext RENAME TO renamed");
+        changeAndStayThere("ALTER SCHEMA ext RENAME TO renamed", 2);
         assertSame(count);
-        change("ALTER EXTENSION citext SET SCHEMA public");
+        changeAndStayThere("ALTER EXTENSION citext SET SCHEMA public", 3);
         onBoth("SET search_path = public");
         assertSame(count);
+    }
+
+    /** At the commit's own position, which lacks what capture finds by its next look. */
+    private void changeAndStayThere(String ddl, int mark) throws SQLException {
+        change("BEGIN; %s; INSERT INTO logins VALUES (%d); COMMIT".formatted(ddl, mark));
+        update(live, "RESET tidewater.as_of");
+        List<String> position = rows(live, "SELECT _position FROM \"logins$changes\" WHERE id = " + mark);
+        update(live, "SET tidewater.as_of = " + position.getFirst());
     }
 
     @Test
