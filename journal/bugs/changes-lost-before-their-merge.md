@@ -11,7 +11,7 @@ Once later batches drop those tables, `ChangeCompactor` makes one round that rea
 
 **Test.** `LostFilesTest.changesLostBeforeTheirMergeCostOnlyTheirTable`, which fails without the fix and compares a second table's rows. On a cluster the case above now ends healthy and equal to PostgreSQL.
 
-**Cost.** That one round is as large as the backlog up to the drop. With the built-in source the object must still come from a backup.
+**Cost.** That one round is as large as the backlog up to the drop. The built-in source came to [copy such a table](built-in-source-cannot-refill.md) later.
 
 **Tried to break it.** On 15 and 18, the objects of an insert of 300,000 rows were deleted while apply was stopped. After its start, `applied` came to equal the source.
 

@@ -1,6 +1,7 @@
 package io.tidewater.cli.cluster;
 
 import io.tidewater.source.sql.TableRange;
+import io.tidewater.table.access.Grants;
 import io.tidewater.table.filter.Filter;
 import io.tidewater.table.key.KeyEncoding;
 import io.tidewater.table.schema.Column;
@@ -59,7 +60,7 @@ record KeyStretch(int tableId, Optional<Value> from, Optional<Value> to, long ro
     TableRange inSource(TableSchema table) {
         KeyEncoding keys = KeyEncoding.of(table);
         return new TableRange(
-                tableId,
+                Grants.firstId(table),
                 keys.key(from.stream().toList()).bytes(),
                 keys.key(to.stream().toList()).bytes());
     }

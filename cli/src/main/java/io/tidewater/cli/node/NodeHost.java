@@ -45,7 +45,6 @@ public final class NodeHost {
     private NodeHost(NodeContext context) {
         store = S3ObjectStore.open(context.config());
         highest = Set.of(Role.QUERY, Role.APPLY).contains(context.self().role())
-                        && !context.get(Settings.SOURCE_URL).isEmpty()
                 ? Optional.of(new HighestPosition(context))
                 : Optional.empty();
     }

@@ -10,7 +10,7 @@ public final class Gauges {
     public static final String COMMITS = "commits_total";
     /** Any node: the newest position that it knows to be in the metalog. */
     public static final String CAPTURED_POSITION = "captured_position";
-    /** Any node of a PostgreSQL's mirror but the store's: see {@link HighestPosition}. */
+    /** Query and apply nodes, and PostgreSQL's capture: see {@link HighestPosition}. */
     public static final String HIGHEST_POSITION = "highest_position";
     /** Source or capture leader: CPU time of capture's threads. */
     public static final String CAPTURE_CPU_SECONDS = "capture_cpu_seconds_total";

@@ -69,7 +69,7 @@ final class Deputation {
         appointed = candidate != null;
     }
 
-    private void dismiss() {
+    synchronized void dismiss() {
         candidate = null;
         appointed = false;
     }

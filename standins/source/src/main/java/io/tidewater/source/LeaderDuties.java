@@ -41,7 +41,13 @@ final class LeaderDuties implements CommitLog {
     private static final int TICKS_PER_HEARTBEAT = 10;
 
     /** What outlives the terms of one process. */
-    record Shared(NodeContext context, ObjectStore store, Bounds bounds, HistoryCheck history, LogReader.RaftLog log) {}
+    record Shared(
+            NodeContext context,
+            ObjectStore store,
+            Bounds bounds,
+            HistoryCheck history,
+            LogReader.RaftLog log,
+            BucketWatch watch) {}
 
     private final Shared shared;
     private final Leadership leadership;
@@ -58,6 +64,7 @@ final class LeaderDuties implements CommitLog {
 
     private volatile @Nullable TransactionManager transactionManager;
     private volatile @Nullable CaptureWorker capture;
+    private volatile @Nullable MendingSource source;
     private Optional<MetalogEntry> lastPublished = Optional.empty();
     private volatile long publishedAt;
 
@@ -84,6 +91,18 @@ final class LeaderDuties implements CommitLog {
 
     Optional<Node> capture() {
         return Optional.ofNullable(capture);
+    }
+
+    /** What is being copied again, and why. */
+    Optional<String> mending() {
+        return Optional.ofNullable(source).flatMap(MendingSource::problem);
+    }
+
+    /** Only the leader mends the bucket. */
+    private boolean mustCapture() {
+        return mending().isPresent()
+                || shared.watch().doubtsLogs()
+                || !shared.watch().lostTables().isEmpty();
     }
 
     /** Whether this node is the one to capture, and has published nothing lately. */
@@ -152,16 +171,36 @@ final class LeaderDuties implements CommitLog {
                     started.skipPositions());
             shared.history().pastLostPositions();
         }
+        // A query node serves nothing before the position that it remembers. A deputy may publish ahead of this node's
+        // rows.
+        long served = shared.watch().servedPosition();
+        if (capture != null
+                && matchesMetalog()
+                && served > replica.state().head().position()) {
+            LOG.warn(
+                    "A query node has seen position {}, so the source and its bucket have gone back. Positions go on from {}.",
+                    served,
+                    started.skipPositions());
+        }
     }
 
     private void placeCapture(TransactionManager started) {
+        shared.watch().tick();
+        if (mustCapture()) {
+            deputation.dismiss();
+        }
         if (deputation.review(replica.state().head().position(), started.published(), System.nanoTime())) {
             stopCapture();
             deputation.appoint();
         } else if (capture == null) {
             publishedAt = System.nanoTime();
-            capture = CaptureWorker.start(
-                    shared.context(), shared.store(), new LogChangeSource(replica, shared.log(), new Own(started)));
+            var own = new MendingSource(
+                    shared,
+                    replica,
+                    new Own(started),
+                    () -> matchesMetalog() ? OptionalLong.of(started.commitNothing()) : OptionalLong.empty());
+            source = own;
+            capture = CaptureWorker.start(shared.context(), shared.store(), own);
         }
     }
 
@@ -177,6 +216,8 @@ final class LeaderDuties implements CommitLog {
         Optional<Node> running = capture();
         capture = null;
         running.ifPresent(Node::close);
+        Optional.ofNullable(source).ifPresent(MendingSource::close);
+        source = null;
     }
 
     /** Consensus has confirmed the lead since the offer was made. */
@@ -184,7 +225,7 @@ final class LeaderDuties implements CommitLog {
         TransactionManager current = transactionManager().orElse(null);
         // Only this node's own capture checks its history. A successor would upload a large transaction all over again.
         boolean mayHandOver =
-                hasCompared && matchesMetalog() && replica.state().open().isEmpty();
+                hasCompared && matchesMetalog() && replica.state().open().isEmpty() && !mustCapture();
         if (current == null || !deputation.offer(offer.follower(), mayHandOver, System.nanoTime())) {
             return new Deputy.Answer(false, 0);
         }

@@ -33,6 +33,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CancellationException;
 import org.jspecify.annotations.Nullable;
@@ -65,6 +66,10 @@ final class LogChangeSource implements ChangeSource {
      */
     private Set<Long> ignored = Set.of();
 
+    private MirrorIds ids = MirrorIds.UNCHANGED;
+    private long heldPosition;
+    private OptionalLong heldCommit = OptionalLong.empty();
+
     LogChangeSource(Replica replica, LogReader.RaftLog log, CaptureAuthority leader) {
         this.replica = replica;
         this.log = log;
@@ -74,13 +79,28 @@ final class LogChangeSource implements ChangeSource {
 
     @Override
     public void resume(Optional<SourceCursor> published) {
+        if (!tryResume(published)) {
+            throw new UserError("The log cannot continue the mirror, so the leader must copy every table again.");
+        }
+    }
+
+    /** Like {@link #resume}, but returns false if only a new copy can continue the mirror. Nothing may be read then. */
+    boolean tryResume(Optional<SourceCursor> published) {
+        ids = published.map(MirrorIds::of).orElse(MirrorIds.UNCHANGED);
+        indexedCatalog = Catalog.EMPTY;
+        heldPosition = 0;
+        heldCommit = OptionalLong.empty();
         Retention.Backlog backlog = replica.backlog();
         LogState lastPublished;
         try {
-            lastPublished = findInHistory(published, backlog.reached());
+            lastPublished = findInHistory(published, backlog.reached()).orElse(null);
         } catch (UserError mismatch) {
             leader.historyChecked(false);
             throw mismatch;
+        }
+        if (lastPublished == null) {
+            leader.historyChecked(true);
+            return false;
         }
         passedPosition = published.map(at -> at.position().value()).orElse(0L);
         passedMicros = lastPublished.head().commitTimeMicros();
@@ -93,10 +113,35 @@ final class LogChangeSource implements ChangeSource {
         open.clear();
         leader.historyChecked(true);
         leader.published(passedPosition);
+        return true;
     }
 
-    /** Checks that the cursor is a point of this history, and returns the state after the last entry not beyond it. */
-    private LogState findInHistory(Optional<SourceCursor> published, LogState start) {
+    /** As of the last resume. */
+    MirrorIds ids() {
+        return ids;
+    }
+
+    /** Reading ends with the changes of this commit, which has yet to be passed on, and leaves it open for more. */
+    void holdCommit(long position) {
+        heldPosition = position;
+    }
+
+    /** Its transaction, once it has been reached. */
+    OptionalLong heldCommit() {
+        return heldCommit;
+    }
+
+    /** Stops writes if the bucket knows of a commit that the log lacks. */
+    void requireReached(Position stored) {
+        long newest = replica.state().head().position();
+        if (stored.value() > newest) {
+            leader.historyChecked(false);
+            throw olderThanMirror("ends at position " + newest, stored);
+        }
+    }
+
+    /** Checks that the cursor is a point of this history, and returns the state after the last entry not beyond it, if that is kept. */
+    private Optional<LogState> findInHistory(Optional<SourceCursor> published, LogState start) {
         Head newest = replica.state().head();
         SourceCursor wanted = published.orElse(new SourceCursor(newest.identity(), Position.ZERO, 0, ""));
         if (!wanted.identity().equals(newest.identity())) {
@@ -104,14 +149,9 @@ final class LogChangeSource implements ChangeSource {
                     "The bucket mirrors another database than this source, whose disks may have been emptied. "
                             + "Restore the source's disks, or start a new cluster on an empty bucket.");
         }
-        if (wanted.position().value() > newest.position()) {
-            throw olderThanMirror("ends at position " + newest.position(), wanted);
-        }
-        if (wanted.position().value() < start.head().position()) {
-            throw new UserError(
-                    ("The mirror ends at position %d, but the source has let go of its log up to position %d. "
-                                    + "The store has lost data that it had acknowledged; restore it.")
-                            .formatted(wanted.position().value(), start.head().position()));
+        requireReached(wanted.position());
+        if (ids.awaitCopy() || wanted.position().value() < start.head().position()) {
+            return Optional.empty();
         }
         LogReader ahead = new LogReader(log, start.index());
         LogState before = start;
@@ -126,16 +166,16 @@ final class LogChangeSource implements ChangeSource {
             reached = after.head().position();
             before = reached <= wanted.position().value() ? after : before;
         }
-        if (found.hash() != wanted.historyHash()) {
-            throw olderThanMirror("has other commits up to that position", wanted);
+        if (ids.cursorAt(found).historyHash() != wanted.historyHash()) {
+            throw olderThanMirror("has other commits up to that position", wanted.position());
         }
-        return before;
+        return Optional.of(before);
     }
 
-    private static UserError olderThanMirror(String symptom, SourceCursor mirror) {
+    private static UserError olderThanMirror(String symptom, Position mirror) {
         return new UserError(("The mirror is at position %d, but the source's log %s, so it came from an old disk. "
                         + "Restore the source's newest disks, or start a new cluster on an empty bucket.")
-                .formatted(mirror.position().value(), symptom));
+                .formatted(mirror.value(), symptom));
     }
 
     @Override
@@ -177,6 +217,9 @@ final class LogChangeSource implements ChangeSource {
     }
 
     private void pass(long index, LogRecord record, Span changes, Iterator<Head> heads, ChangeSink sink) {
+        if (heldCommit.isPresent()) {
+            return;
+        }
         long transaction = record.transaction();
         switch (record) {
             case LogRecord.Chunk _ -> {
@@ -203,7 +246,15 @@ final class LogChangeSource implements ChangeSource {
                 }
                 passedMicros = head.commitTimeMicros();
                 passedPosition = head.position();
-                sink.commit(transaction, new Position(head.position()), head.commitTimeMicros(), head::cursor);
+                if (passedPosition == heldPosition) {
+                    heldCommit = OptionalLong.of(transaction);
+                } else {
+                    sink.commit(
+                            transaction,
+                            new Position(head.position()),
+                            head.commitTimeMicros(),
+                            () -> ids.cursorAt(head));
+                }
             }
             case LogRecord.Abort _ -> {}
         }
@@ -226,7 +277,7 @@ final class LogChangeSource implements ChangeSource {
         if (catalog != indexedCatalog) {
             indexedCatalog = catalog;
             tablesByStorage = catalog.tables().values().stream()
-                    .collect(ImmutableMap.toImmutableMap(Table::storageId, Table::schema));
+                    .collect(ImmutableMap.toImmutableMap(Table::storageId, table -> ids.inMirror(table.schema())));
         }
     }
 
@@ -297,7 +348,7 @@ final class LogChangeSource implements ChangeSource {
 
         @Override
         public void ddl(Change.Ddl ddl) {
-            TableSchema table = ddl.table().schema();
+            TableSchema table = ids.inMirror(ddl.table().schema());
             ownTables.put(ddl.table().storageId(), table);
             latest = null;
             switch (ddl.action()) {

@@ -79,7 +79,8 @@ public final class SourceNode implements Node {
                 .orElseGet(() ->
                         Math.clamp(directory.toFile().getUsableSpace() / 2, DISK_RESERVE, LARGEST_AUTOMATIC_BACKLOG));
         bounds = new Bounds(maxBacklog, context.get(Settings.SOURCE_MAX_PENDING_ROWS));
-        shared = new LeaderDuties.Shared(context, store, bounds, history, this::readLog);
+        shared = new LeaderDuties.Shared(
+                context, store, bounds, history, this::readLog, new BucketWatch(context, store));
         machine = new SourceMachine(
                 directory.resolve("rows"),
                 rows -> new RowStore(rows, context.get(Settings.SOURCE_STORAGE).equals("dense"), baseRows),
@@ -193,6 +194,7 @@ public final class SourceNode implements Node {
             if (!takesWrites()) {
                 problems.add("The source takes no writes until it has checked its history against the mirror.");
             }
+            Optional.ofNullable(term).flatMap(LeaderDuties::mending).ifPresent(problems::add);
             Optional.ofNullable(term)
                     .flatMap(LeaderDuties::capture)
                     .map(Node::report)

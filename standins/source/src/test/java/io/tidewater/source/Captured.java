@@ -2,9 +2,11 @@ package io.tidewater.source;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Lists;
 import io.tidewater.base.Environment;
 import io.tidewater.base.NodeSpec;
-import io.tidewater.log.LogSlot;
+import io.tidewater.log.BelowFloorException;
+import io.tidewater.log.Chain;
 import io.tidewater.table.RowDigest;
 import io.tidewater.table.metalog.ChangeColumns;
 import io.tidewater.table.metalog.Metalog;
@@ -16,6 +18,8 @@ import io.tidewater.table.parquet.ByteSource;
 import io.tidewater.table.parquet.ParquetReader;
 import io.tidewater.table.row.Operation;
 import io.tidewater.table.row.RowWriter;
+import io.tidewater.table.schema.Attributes;
+import io.tidewater.table.schema.Superseded;
 import io.tidewater.table.schema.TableSchema;
 import io.tidewater.table.schema.Value;
 import io.tidewater.table.vector.BytesVector;
@@ -26,6 +30,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 
 /** Replays what capture published, one change at a time, to compare it with the source. */
@@ -35,28 +40,19 @@ final class Captured {
     /** Also checks that each change fits its row's state, which a lost or repeated change would not. */
     static void assertEqualsSource(TestSource source) throws SQLException {
         source.awaitCaptured();
-        Map<Integer, TableSchema> tables = new HashMap<>();
         Map<Integer, List<Step>> steps = new HashMap<>();
         long position = 0;
-        for (var link : Metalog.chain(source.bucket, Environment.SYSTEM, source.config.id())
-                .read(new LogSlot(1), Integer.MAX_VALUE)) {
-            MetalogEntry entry = MetalogEntry.decode(link.payload());
+        for (MetalogEntry entry : entries(source)) {
             assertThat(entry.after().value()).isEqualTo(position);
             position = entry.through().value();
-            for (SchemaChange change : entry.schemaChanges()) {
-                if (change instanceof SchemaChange.OfTable ofTable) {
-                    tables.compute(
-                            ofTable.tableId(),
-                            (_, _) -> change instanceof SchemaChange.Define define ? define.table() : null);
-                }
-            }
             entry.tables()
                     .forEach(table -> steps.computeIfAbsent(table.tableId(), _ -> new ArrayList<>())
                             .addAll(table.steps()));
         }
         Map<String, RowDigest> digests = new TreeMap<>();
-        tables.forEach((id, table) ->
-                digests.put(table.name(), replay(source, table, steps.getOrDefault(id, List.of()))));
+        tables(source)
+                .forEach((id, table) ->
+                        digests.put(table.name(), replay(source, table, steps.getOrDefault(id, List.of()))));
         NodeSpec leader = source.awaitLeader();
         try (Sql sql = source.connect();
                 SourceSnapshot snapshot = SourceSnapshot.take(sql.connection())) {
@@ -67,6 +63,53 @@ final class Captured {
                 throw e;
             }
             assertEqualsSource(source); // The lead has moved, which ends a session.
+        }
+    }
+
+    static Map<Integer, TableSchema> tables(TestSource source) {
+        Map<Integer, TableSchema> tables = new HashMap<>();
+        for (SchemaChange change : schemaChanges(source)) {
+            if (change instanceof SchemaChange.Define define) {
+                tables.put(define.tableId(), define.table());
+            } else if (change instanceof SchemaChange.Drop drop) {
+                tables.remove(drop.tableId());
+            }
+        }
+        return tables;
+    }
+
+    static Attributes database(TestSource source) {
+        Attributes database = Attributes.NONE;
+        for (SchemaChange change : schemaChanges(source)) {
+            if (change instanceof SchemaChange.OfDatabase described) {
+                database = described.change().applyTo(database);
+            }
+        }
+        return database;
+    }
+
+    /** Whether readers are refused. */
+    static boolean isClosed(TestSource source) {
+        Set<Integer> ids = tables(source).keySet();
+        return Superseded.of(database(source)).isPresent()
+                || schemaChanges(source).stream()
+                        .anyMatch(change ->
+                                change instanceof SchemaChange.Copying copying && ids.contains(copying.tableId()));
+    }
+
+    private static List<SchemaChange> schemaChanges(TestSource source) {
+        return entries(source).stream()
+                .flatMap(entry -> entry.schemaChanges().stream())
+                .toList();
+    }
+
+    private static List<MetalogEntry> entries(TestSource source) {
+        Chain metalog = Metalog.chain(source.bucket, Environment.SYSTEM, source.config.id());
+        try {
+            return Lists.transform(
+                    metalog.read(metalog.floor(), Integer.MAX_VALUE), link -> MetalogEntry.decode(link.payload()));
+        } catch (BelowFloorException _) {
+            return entries(source);
         }
     }
 

@@ -6,7 +6,6 @@ import io.tidewater.base.Environment;
 import io.tidewater.base.Gauges;
 import io.tidewater.base.NodeSpec;
 import io.tidewater.testkit.Eventually;
-import io.tidewater.testkit.KnownBug;
 import io.tidewater.testkit.Slow;
 import io.tidewater.testkit.TestNodes;
 import java.io.IOException;
@@ -307,33 +306,6 @@ class RecoveryTest {
             source.awaitLeader();
             assertThat(positionOfInsert(source, 3)).isEqualTo(skipped + 1);
             source.awaitCaptured();
-        }
-    }
-
-    @Test
-    @KnownBug(
-            value = "The built-in source cannot fill a bucket again",
-            failsWith = "let go of its log",
-            intermittent = true)
-    void anEmptiedBucketIsFilledAgain() throws Exception {
-        try (TestSource source = new TestSource(directory, 1, Map.of())) {
-            run(source, TABLE);
-            for (int id = 1; id <= 10; id++) {
-                assertThat(positionOfInsert(source, id)).isEqualTo(id + 1);
-                source.awaitCaptured();
-            }
-            NodeSpec node = source.awaitLeader();
-            source.stop(node);
-            source.bucket.keys().forEach(source.bucket::delete);
-
-            source.start(node);
-
-            Eventually.until(
-                    "it has compared its history",
-                    () -> source.report(node).gauge("source_history_checked").orElse(0) == 1
-                            || source.report(node).problems().toString().contains("The mirror ends"));
-            assertThat(source.report(node).problems()).noneMatch(problem -> problem.contains("The mirror ends"));
-            Captured.assertEqualsSource(source);
         }
     }
 

@@ -85,7 +85,7 @@ public final class Inventory {
                             .orElse("a new table");
                     return (loss.feedOnly()
                                     ? "The store has %s %s, so part of the feed of %s cannot be read until it expires. Put the object back from a backup."
-                                    : "The store has %s %s, so %s cannot be read. A table of PostgreSQL is copied again. Otherwise put the object back from a backup.")
+                                    : "The store has %s %s, so %s cannot be read. It is copied again from the source.")
                             .formatted(loss.damage().isPresent() ? "damaged" : "lost", loss.object(), table);
                 })
                 .toList();

@@ -1,5 +1,6 @@
 package io.tidewater.table.schema;
 
+import java.util.List;
 import java.util.Optional;
 
 /** What capture announces before a new copy of every table, if the published state cannot stand in until that is done. */
@@ -13,6 +14,11 @@ public enum Superseded {
 
     public static Optional<Superseded> of(Attributes database) {
         return database.get(NAME).map(Superseded::valueOf);
+    }
+
+    /** For a source whose copy keeps the other attributes. */
+    public static AttributeChange endedBy(Attributes markOfLostLog) {
+        return new AttributeChange(Attributes.NONE.withTopic(LostLog.TOPIC, markOfLostLog), Optional.of(List.of(NAME)));
     }
 
     /** The commit that publishes the copy replaces all attributes, and so ends it. */

@@ -1,9 +1,7 @@
 package io.tidewater.source.commitlog;
 
 import com.google.common.hash.Hashing;
-import io.tidewater.base.Position;
 import io.tidewater.source.schema.Catalog;
-import io.tidewater.table.schema.SourceCursor;
 import java.util.HashMap;
 import java.util.Map;
 
@@ -41,10 +39,6 @@ public record LogState(long index, long bytes, long published, Head head, Catalo
                     .hash()
                     .asLong();
             return new Head(identity, commit.positionAfter(position), mixed, time);
-        }
-
-        public SourceCursor cursor() {
-            return new SourceCursor(identity, new Position(position), hash, "");
         }
     }
 

@@ -8,7 +8,7 @@ import io.tidewater.table.schema.ColumnType.Kind;
 import io.tidewater.table.schema.PgTypes;
 
 /** The column types that the source stores, and how one may change into another. */
-final class Types {
+public final class Types {
     static final DataType NUMERIC = DataType.of(PgType.NUMERIC);
 
     private Types() {}
@@ -29,7 +29,7 @@ final class Types {
     }
 
     /** Whether every value of one type is a value of the other, with no row rewritten. */
-    static boolean widens(ColumnType from, ColumnType to) {
+    public static boolean widens(ColumnType from, ColumnType to) {
         return from.equals(to)
                 || switch (to.kind()) {
                     case INTEGER -> from.kind() == Kind.SMALLINT;

@@ -128,8 +128,17 @@ public final class TransactionManager {
      * @return that position
      */
     public long skipPositions() {
-        var skip = new LogRecord.Commit(LogRecord.UNCHUNKED, 0, CatalogChange.NONE, nowMicros());
-        return groupCommit.submit(new GroupCommit.Submission(skip, Span.EMPTY, 0));
+        return commitNothing(nowMicros());
+    }
+
+    /** Takes the next position, whatever the bounds say, and returns it. */
+    public long commitNothing() {
+        return commitNothing(0);
+    }
+
+    private long commitNothing(long leastPosition) {
+        var empty = new LogRecord.Commit(LogRecord.UNCHUNKED, 0, CatalogChange.NONE, leastPosition);
+        return groupCommit.submit(new GroupCommit.Submission(empty, Span.EMPTY, 0));
     }
 
     /** Sends an entry, from which followers that have just started learn that the history was checked. */
