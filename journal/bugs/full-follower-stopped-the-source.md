@@ -6,7 +6,7 @@
 
 **Cause.** Snapshots and purging waited for any follower that answered and lacked the latest snapshot. Nothing bounded that wait.
 
-**Fix.** `LogHold` ends the wait once the log has grown by the snapshot's size plus 16 intervals between snapshots, or by a third of the free disk. A follower that is faster than the writers is done by then. `Pace` makes a member that is 15 s behind say so. Store voters share both.
+**Fix.** `LogHold` ends the wait once the log has grown by the snapshot's size plus 16 intervals between snapshots, or once a quarter is left of the disk that writes could take. A follower that is faster than the writers is done by then. `Pace` makes a member that is 15 s behind say so. Store voters share both.
 
 **The first try failed.** With the log purged, the leader sent the full follower a snapshot thirty times a second, and ran out of heap. It now rests for 3 s between transfers. Ratis also kept the files of every broken transfer, which may be why a replaced node once filled its disk. `IncomingSnapshots` deletes them.
 
@@ -14,4 +14,4 @@
 
 **Test.** `LaggardTest` and `IncomingSnapshotsTest`.
 
-**Cost.** A leader that is short of disk can cut a transfer short, and the follower then starts again, for as long as writes go on at that rate. With an eighth, an independent tester (a model) showed that at 300 MB free beside 105 MB of data, where 0.5.0 caught up.
+**Cost.** The first bound made [a replaced node fall short](replaced-node-beside-a-tight-leader.md).

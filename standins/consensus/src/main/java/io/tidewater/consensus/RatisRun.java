@@ -4,6 +4,7 @@ import io.tidewater.base.ClusterTls;
 import io.tidewater.base.NodeSpec;
 import java.io.IOException;
 import java.net.SocketTimeoutException;
+import java.nio.file.Files;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -95,7 +96,7 @@ final class RatisRun implements Admission.Local, AutoCloseable {
         this.acceptsLoss = acceptsLoss;
         this.group = RatisSettings.groupId(config.name());
         this.snapshots = new Snapshots(config, machine);
-        this.hold = new LogHold(config, snapshots);
+        this.hold = new LogHold(config.snapshotEveryBytes());
         this.names = new DurableNames(config, this::fail);
         this.adapter = new MachineAdapter(config, machine, snapshots, names, peers, this::fail);
         this.catchUp = new CatchUp(config.group().electionTimeout());
@@ -212,7 +213,7 @@ final class RatisRun implements Admission.Local, AutoCloseable {
     void compactLog() throws IOException {
         if (division().getInfo().isLeader()
                 && followers.values().stream().anyMatch(this::isCatchingUp)
-                && hold.lasts()) {
+                && hold.lasts(snapshots.appliedBytes(), snapshots.latestBytes(), room())) {
             return;
         }
         snapshots.takeIfDue();
@@ -220,6 +221,9 @@ final class RatisRun implements Admission.Local, AutoCloseable {
         if (latest != null && latest.getIndex() != latestLabel) {
             previousLabel = latestLabel;
             latestLabel = latest.getIndex();
+        }
+        if (hold.isOutOfRoom()) {
+            previousLabel = latestLabel;
         }
         // Ratis deletes files on the thread that syncs entries, so a large purge would hold up commits.
         if (purgedThrough < previousLabel) {
@@ -230,6 +234,10 @@ final class RatisRun implements Admission.Local, AutoCloseable {
         } else {
             hold.end();
         }
+    }
+
+    private long room() throws IOException {
+        return Files.getFileStore(config.directory()).getUsableSpace() - machine.reservedBytes();
     }
 
     void checkPace() {

@@ -47,6 +47,11 @@ public interface StateMachine {
         return false;
     }
 
+    /** The free disk below which it has no {@linkplain #hasRoom room}. */
+    default long reservedBytes() {
+        return 0;
+    }
+
     /** A leader without room for more hands over to members that have some. Called from any thread. */
     default boolean hasRoom() {
         return true;

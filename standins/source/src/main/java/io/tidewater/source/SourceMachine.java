@@ -32,6 +32,8 @@ final class SourceMachine implements StateMachine, AutoCloseable {
 
         boolean hasRoom();
 
+        long reservedBytes();
+
         boolean isCaptureStalled();
 
         CompletableFuture<?> probeStore();
@@ -131,6 +133,11 @@ final class SourceMachine implements StateMachine, AutoCloseable {
     @Override
     public boolean hasRoom() {
         return listener.hasRoom();
+    }
+
+    @Override
+    public long reservedBytes() {
+        return listener.reservedBytes();
     }
 
     @Override

@@ -157,10 +157,13 @@ public final class SourceNode implements Node {
     }
 
     private void observe() {
-        var disk = context.self().dataDir().toFile();
-        bounds.setDiskFull(disk.getUsableSpace() < Math.min(DISK_RESERVE, disk.getTotalSpace() / 8));
+        bounds.setDiskFull(context.self().dataDir().toFile().getUsableSpace() < diskReserve());
         status().filter(status -> status.problems().isEmpty())
                 .ifPresent(status -> history.joinedAt(status.appliedIndex()));
+    }
+
+    private long diskReserve() {
+        return Math.min(DISK_RESERVE, context.self().dataDir().toFile().getTotalSpace() / 8);
     }
 
     private Optional<ReplicaStatus> status() {
@@ -235,6 +238,11 @@ public final class SourceNode implements Node {
         @Override
         public boolean hasRoom() {
             return !bounds.diskFull();
+        }
+
+        @Override
+        public long reservedBytes() {
+            return diskReserve();
         }
 
         @Override
