@@ -10,6 +10,4 @@
 
 **Tests.** `LostFilesTest.aFileThatAReaderSuspectsIsReportedWhileItIsDamaged` and `changesThatAreDamagedBeforeTheirMergeCountAsLost`, and `MirrorFollowerTest.aDamagedObjectFailsTheReadUntilItIsRepaired`.
 
-**What stays.** Only data files are examined, and only once a query has met the damage.
-
-**Expected to fail.** `LostFilesTest.soIsAListOfDeletedRows` and `ServedFilesTest.damageThatADownloadMeetsIsReported`.
+**Later.** [Other readers and other kinds of file](damage-that-apply-meets.md) followed.

@@ -12,6 +12,6 @@
 
 **Cost.** One read of each file's index, and up to two more reads for a range that cuts chunks. It was not timed.
 
-**Left.** The standard footer has no checksum, and signed requests do not pass through the query node.
+**Footers.** Parquet gives them no checksum, so `FooterChecksum` puts one in the writer's name, for seven more bytes a file. `ServedFilesTest.norIsADamagedFooter` shows it. Building the footer again from the index would not do, since the index lacks scales and names.
 
-**Expected to fail.** `ServedFilesTest.norIsADamagedFooter`.
+**Left.** Earlier files' footers have none, and signed requests do not pass through the query node.

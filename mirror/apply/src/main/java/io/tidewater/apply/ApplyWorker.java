@@ -114,6 +114,7 @@ public final class ApplyWorker {
             LOG.info("Another node has become the committer: {}", e.getMessage());
             return Duration.ZERO;
         } catch (RuntimeException e) {
+            bench.report(e);
             problems.put(
                     duty,
                     new Problem(

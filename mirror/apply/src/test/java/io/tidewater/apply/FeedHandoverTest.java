@@ -1,6 +1,7 @@
 package io.tidewater.apply;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.tidewater.apply.work.Limits;
 import io.tidewater.base.Position;
@@ -12,7 +13,9 @@ import io.tidewater.table.metalog.Truncation;
 import io.tidewater.table.schema.Predecessor;
 import io.tidewater.table.schema.TableSchema;
 import io.tidewater.table.state.Feed;
+import io.tidewater.table.state.FeedPage;
 import io.tidewater.table.state.MirrorState;
+import io.tidewater.table.state.SuspectObjects;
 import io.tidewater.table.state.VersionReader;
 import java.time.Duration;
 import java.util.List;
@@ -148,6 +151,34 @@ class FeedHandoverTest {
         assertThat(feed().past().gaps().lastMissing().position()).isEqualTo(lost);
         assertThat(feed().past().inheritedSteps()).isPositive();
         assertThat(mirror.worker.report().problems()).isEmpty();
+    }
+
+    @Test
+    void aDamagedPageThatAReaderReportsIsNamed() {
+        for (int copy = 0; copy < 4; copy++) {
+            for (int round = 0; round < 12; round++) {
+                trade();
+                mirror.round();
+            }
+            copyAgain(true);
+        }
+        mirror.round();
+        mirror.round();
+        FeedPage page = feed().pages().getFirst();
+        String object = page.extent().object();
+        byte[] bytes = mirror.objects.get(object).orElseThrow().clone();
+        bytes[(int) page.extent().offset() + 1] ^= 1;
+        mirror.objects.delete(object);
+        mirror.objects.create(object, bytes);
+        new SuspectObjects(mirror.clock, mirror.objects)
+                .report(catchThrowable(() -> page.decode(page.extent().read(mirror.clock, mirror.objects))));
+
+        mirror.worker.step(Duty.CHECK_FILES);
+        assertThat(mirror.worker.report().problems()).singleElement().asString().contains("damaged " + object, "feed");
+        mirror.worker.step(Duty.CHECK_FILES);
+        assertThat(mirror.worker.report().problems())
+                .as("once a copy's feed begins after it")
+                .isEmpty();
     }
 
     private Position trade() {

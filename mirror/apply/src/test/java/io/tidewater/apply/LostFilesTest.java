@@ -9,10 +9,10 @@ import io.tidewater.table.codec.CorruptDataException;
 import io.tidewater.table.metalog.SchemaChange;
 import io.tidewater.table.parquet.DataFile;
 import io.tidewater.table.parquet.MissingFileException;
+import io.tidewater.table.state.DeleteVectors;
 import io.tidewater.table.state.Extent;
 import io.tidewater.table.state.LostTables;
 import io.tidewater.table.state.SuspectObjects;
-import io.tidewater.testkit.KnownBug;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -82,7 +82,6 @@ class LostFilesTest {
     }
 
     @Test
-    @KnownBug(value = "Only data files are examined for damage", failsWith = "the problems")
     void soIsAListOfDeletedRows() {
         for (int round = 0; round < 3; round++) {
             trade();
@@ -95,9 +94,35 @@ class LostFilesTest {
                 .extent();
         flip(list.object(), list.offset() + 1);
 
-        new SuspectObjects(mirror.clock, mirror.objects).add(list.object());
+        var vectors = new DeleteVectors(mirror.clock, mirror.objects, 0);
+        assertThatThrownBy(() -> mirror.state().table(1).files().values().forEach(file -> vectors.mask(file.deletes())))
+                .isInstanceOf(CorruptDataException.class);
 
         assertThat(check()).as("the problems").anyMatch(problem -> problem.contains("damaged " + list.object()));
+    }
+
+    @Test
+    void damageThatApplyMeetsFirstIsNamedAndItsTableMarked() {
+        mirror.state().table(1).files().values().forEach(file -> flip(file.file(), 10));
+        mirror.restart();
+        mirror.duties.retainAll(List.of(Duty.COMPACT_CHANGES));
+        trade();
+        mirror.round();
+
+        assertThatThrownBy(() -> mirror.worker.step(Duty.APPLY)).isInstanceOf(CorruptDataException.class);
+
+        assertThat(check())
+                .anyMatch(problem -> problem.contains("has damaged tables/") && problem.contains(orders.table.name()));
+        assertThat(lostTables.stillLost()).containsExactly(1);
+    }
+
+    @Test
+    void soIsADamagedFooter() {
+        DataFile file = mirror.state().table(1).files().firstEntry().getValue().file();
+        flip(file, file.footerOffset() + 20);
+        new SuspectObjects(mirror.clock, mirror.objects).add(file.object());
+
+        assertThat(check()).singleElement().asString().contains("damaged " + file.object());
     }
 
     @Test

@@ -13,6 +13,7 @@ import io.tidewater.scan.ReadException;
 import io.tidewater.table.access.AccessStore;
 import io.tidewater.table.access.NewestAccess;
 import io.tidewater.table.state.MirrorState;
+import io.tidewater.table.state.SuspectObjects;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.net.HttpURLConnection;
@@ -65,14 +66,17 @@ public final class CatalogServer {
         var rest = new RestApi(readers, versions, connections);
         var files = new FileGateway(context, store, versions, connections, readers);
         var signing = new RemoteSigning(files, store, signer);
+        var suspects = new SuspectObjects(context.environment(), store);
         server.createContext(
                 "/",
                 exchange -> serve(
                         exchange,
                         RemoteSigning.isAsked(exchange) ? signing::handle : readOnly(rest::handle),
-                        RestApi::refuse));
+                        RestApi::refuse,
+                        suspects));
         server.createContext(
-                "/" + Versions.BUCKET, exchange -> serve(exchange, readOnly(files::handle), FileGateway::refuse));
+                "/" + Versions.BUCKET,
+                exchange -> serve(exchange, readOnly(files::handle), FileGateway::refuse, suspects));
         server.setExecutor(visits);
         server.start();
     }
@@ -107,7 +111,8 @@ public final class CatalogServer {
         };
     }
 
-    private static void serve(HttpExchange exchange, HttpHandler handler, Refuser refuser) throws IOException {
+    private static void serve(HttpExchange exchange, HttpHandler handler, Refuser refuser, SuspectObjects suspects)
+            throws IOException {
         try (exchange) {
             exchange.setStreams(
                     new ByteArrayInputStream(exchange.getRequestBody().readNBytes(MAX_BODY_BYTES)), null);
@@ -117,10 +122,12 @@ public final class CatalogServer {
             } catch (Refusal refusal) {
                 refuser.refuse(exchange, refusal);
             } catch (StoreException | ReadException e) {
+                suspects.report(e);
                 refuser.refuse(exchange, unavailable(String.valueOf(e.getMessage())));
             } catch (RejectedExecutionException _) {
                 refuser.refuse(exchange, unavailable("This node is stopping."));
             } catch (RuntimeException e) {
+                suspects.report(e);
                 LOG.error("The catalog failed on {}.", exchange.getRequestURI().getRawPath(), e);
                 refuser.refuse(
                         exchange, new Refusal(HttpURLConnection.HTTP_INTERNAL_ERROR, "InternalError", e.toString()));

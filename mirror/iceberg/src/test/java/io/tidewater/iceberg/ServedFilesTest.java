@@ -19,7 +19,6 @@ import io.tidewater.table.state.SuspectObjects;
 import io.tidewater.table.vector.BytesVector;
 import io.tidewater.table.vector.LongVector;
 import io.tidewater.table.vector.RowBlock;
-import io.tidewater.testkit.KnownBug;
 import io.tidewater.testkit.SeededEnvironment;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -64,7 +63,6 @@ class ServedFilesTest {
     }
 
     @Test
-    @KnownBug(value = "The standard footer has no checksum", failsWith = "the status of a damaged footer")
     void norIsADamagedFooter() throws Exception {
         EncodedFile file = file();
         file.bytes()[new String(file.bytes(), ISO_8859_1).lastIndexOf("org")] ^= 1;
@@ -78,7 +76,6 @@ class ServedFilesTest {
     }
 
     @Test
-    @KnownBug(value = "Only queries tell apply of damage", failsWith = "the suspect objects")
     void damageThatADownloadMeetsIsReported() throws Exception {
         EncodedFile file = file();
         file.bytes()[1000] ^= 1;

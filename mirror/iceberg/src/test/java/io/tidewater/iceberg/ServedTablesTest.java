@@ -309,6 +309,7 @@ class ServedTablesTest {
                 .getStatistics()
                 .setMin_value(new byte[16])
                 .setMax_value(new byte[16]);
+        footer.setCreated_by("tidewater version 1.0.0 (build 1)");
         int start = file.indexOffset() + file.indexLength();
         var out = new ByteOutput();
         out.write(encoded.bytes(), 0, start);

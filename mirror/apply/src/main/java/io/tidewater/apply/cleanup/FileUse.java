@@ -6,7 +6,10 @@ import io.tidewater.apply.work.Workbench;
 import io.tidewater.table.metalog.Segment;
 import io.tidewater.table.parquet.DataFile;
 import io.tidewater.table.state.Damage;
+import io.tidewater.table.state.Deletes;
 import io.tidewater.table.state.Extent;
+import io.tidewater.table.state.Feed;
+import io.tidewater.table.state.FeedPage;
 import io.tidewater.table.state.MirrorState;
 import io.tidewater.table.state.TableState;
 import io.tidewater.table.state.TargetFile;
@@ -26,25 +29,49 @@ record FileUse(int tableId, String object, long leastSize, boolean feedOnly, Opt
         this(tableId, object, leastSize, feedOnly, Optional.empty());
     }
 
-    /** Reads the data files that lie in the object. */
+    /** Reads all that lies in the object. */
     static List<FileUse> damagedIn(String object, MirrorState state, Workbench bench) {
         return all(state)
                 .filter(use -> use.object.equals(object))
                 .map(use -> new FileUse(use.tableId, object, 0, use.feedOnly))
                 .distinct()
-                .flatMap(use -> use.files(state, bench)
-                        .filter(file -> file.object().equals(object))
-                        .flatMap(file -> Damage.find(bench.environment(), bench.store(), file).stream())
+                .flatMap(use -> use.examine(state, bench)
                         .limit(1)
                         .map(damage -> new FileUse(use.tableId, object, 0, use.feedOnly, Optional.of(damage))))
                 .toList();
     }
 
+    private Stream<Damage> examine(MirrorState state, Workbench bench) {
+        return Stream.concat(
+                lists(state)
+                        .filter(list -> list.object().equals(object))
+                        .flatMap(list -> Damage.find(bench.environment(), bench.store(), list).stream()),
+                files(state, bench)
+                        .filter(file -> file.object().equals(object))
+                        .flatMap(file -> Damage.find(bench.environment(), bench.store(), file).stream()));
+    }
+
+    /** Of a feed's files, or of deleted rows. */
+    private Stream<Extent> lists(MirrorState state) {
+        return Stream.ofNullable(state.tables().get(tableId))
+                .flatMap(table -> feedOnly
+                        ? table.feed().pages().stream().map(FeedPage::extent)
+                        : table.files().values().stream()
+                                .flatMap(file -> file.deletes().stored().stream())
+                                .map(Deletes.Stored::extent));
+    }
+
     private Stream<DataFile> files(MirrorState state, Workbench bench) {
         if (feedOnly) {
-            return state.table(tableId)
-                    .feed()
-                    .steps(page -> page.read(bench.environment(), bench.store()))
+            Feed feed = state.table(tableId).feed();
+            return Stream.concat(
+                            feed.pages().stream()
+                                    .filter(page -> page.objects().keys().contains(object))
+                                    .flatMap(page ->
+                                            page
+                                                    .decode(page.extent().read(bench.environment(), bench.store()))
+                                                    .stream()),
+                            feed.unpagedSteps())
                     .flatMap(step -> step instanceof Segment segment ? Stream.of(segment.file()) : Stream.empty());
         }
         return Stream.concat(

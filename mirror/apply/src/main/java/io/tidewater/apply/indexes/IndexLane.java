@@ -47,6 +47,7 @@ public final class IndexLane {
                             bench, vectors, state.get(), names, bench.limits().loadBytes(), threads))
                     .encode();
         } catch (MissingFileException | CorruptDataException e) {
+            bench.report(e);
             return IndexTask.Unreadable.by(e).encode();
         }
     }

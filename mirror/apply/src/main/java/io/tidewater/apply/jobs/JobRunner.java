@@ -87,6 +87,7 @@ public final class JobRunner {
             jobsDone.increment();
             return new JobBoard.Report(result, "");
         } catch (StoreException | MissingFileException | CorruptDataException e) {
+            bench.report(e);
             return JobBoard.Report.failed(e.toString());
         }
     }

@@ -333,6 +333,7 @@ public final class KeyCache {
     private FileIndex remember(TableSchema table, DataFile file, FileIndex index) {
         FileIndex keysOnly = new FileIndex(index.rowGroups().stream()
                 .map(group -> new RowGroup(
+                        group.object(),
                         group.index(),
                         group.firstRow(),
                         group.rows(),

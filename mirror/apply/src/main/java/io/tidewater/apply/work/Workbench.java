@@ -11,6 +11,7 @@ import io.tidewater.objects.Retries;
 import io.tidewater.table.key.LongKeys;
 import io.tidewater.table.parquet.ParquetWriter;
 import io.tidewater.table.state.Extent;
+import io.tidewater.table.state.SuspectObjects;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -181,5 +182,10 @@ public final class Workbench {
         join(CompletableFuture.allOf(results.toArray(CompletableFuture[]::new)).handle((_, _) -> ""));
         Optional.ofNullable(failure.get()).ifPresent(Throwables::throwIfUnchecked);
         return results.stream().map(CompletableFuture::join).toList();
+    }
+
+    /** Has the committer examine an object in which work has met damage. */
+    public void report(Throwable failure) {
+        new SuspectObjects(environment(), store()).report(failure);
     }
 }

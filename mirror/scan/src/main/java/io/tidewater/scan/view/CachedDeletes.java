@@ -26,10 +26,7 @@ record CachedDeletes(Storage storage, DeleteVectors vectors) {
                 ? stored(target)
                 : target.deletes()
                         .stored()
-                        .map(stored -> stored.decode(storage.fetch(
-                                stored.extent().object(),
-                                stored.extent().offset(),
-                                stored.extent().length())))
+                        .map(stored -> storage.decode(stored.extent(), stored::decode))
                         .orElseThrow();
     }
 

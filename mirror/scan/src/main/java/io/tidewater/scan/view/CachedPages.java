@@ -63,10 +63,9 @@ final class CachedPages {
         Extent extent = page.extent();
         return slot(page)
                 .get(() -> new Loaded(
-                        PartTree.EMPTY.next(
-                                page.decode(storage.fetch(extent.object(), extent.offset(), extent.length())).stream()
-                                        .<Part>map(Part.Feed::of)
-                                        .toList()),
+                        PartTree.EMPTY.next(storage.decode(extent, page::decode).stream()
+                                .<Part>map(Part.Feed::of)
+                                .toList()),
                         heapBytes(page)))
                 .parts();
     }

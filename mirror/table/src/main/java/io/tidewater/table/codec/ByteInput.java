@@ -40,6 +40,15 @@ public final class ByteInput {
         return in;
     }
 
+    /** The same for a range of an object in the store. */
+    public static ByteInput ofStored(String what, String object, byte[] bytes) {
+        try {
+            return ofChecksummed(what + " in " + object, bytes);
+        } catch (CorruptDataException e) {
+            throw e.in(object);
+        }
+    }
+
     public void check(boolean condition, String problem) {
         if (!condition) {
             throw damaged(problem);

@@ -23,7 +23,7 @@ public final class Appendix {
 
     /** How many of the file's bytes stay in front. */
     public static int offset(DataFile file) {
-        return file.indexOffset() + file.indexLength();
+        return file.footerOffset();
     }
 
     /**
@@ -33,7 +33,7 @@ public final class Appendix {
      * @param blocks the columns' values, in one block for each row group
      */
     public static byte[] of(DataFile file, byte[] footer, List<Column> columns, Iterator<RowBlock> blocks) {
-        FileMetaData metadata = parse(footer);
+        FileMetaData metadata = parse(FooterChecksum.read(file, (_, _) -> footer));
         Set<String> names =
                 metadata.getSchema().stream().map(SchemaElement::getName).collect(Collectors.toSet());
         List<SchemaElement> fields = columns.stream()

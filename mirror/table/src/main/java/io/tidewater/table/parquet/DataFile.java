@@ -149,4 +149,9 @@ public record DataFile(
                 KeyRange.readFrom(in),
                 new StoredStats(in.readSized()));
     }
+
+    /** Where its standard footer begins. */
+    public int footerOffset() {
+        return indexOffset + indexLength;
+    }
 }

@@ -14,12 +14,13 @@ public record FileIndex(List<RowGroup> rowGroups) {
 
     /** Makes one read. */
     public static FileIndex read(DataFile file, ByteSource source) {
-        ByteInput in = ByteInput.ofChecksummed(
-                "The index of a file in " + file.object(), source.read(file.indexOffset(), file.indexLength()));
+        ByteInput in = ByteInput.ofStored(
+                "The index of a file", file.object(), source.read(file.indexOffset(), file.indexLength()));
         List<RowGroup> groups = new ArrayList<>();
         int firstRow = 0;
         while (in.remaining() > 0) {
             RowGroup group = new RowGroup(
+                    file.object(),
                     groups.size(),
                     firstRow,
                     in.readVarInt(),

@@ -55,7 +55,7 @@ public final class PageSplicer {
 
     private static EncodedFile finish(DataFile page, RowGroup group, List<ColumnChunk> chunks, ByteOutput out) {
         int indexOffset = out.size();
-        out.write(new FileIndex(List.of(new RowGroup(0, 0, group.rows(), group.keys(), chunks))).encode());
+        out.write(new FileIndex(List.of(new RowGroup("", 0, 0, group.rows(), group.keys(), chunks))).encode());
         return new EncodedFile(
                 out.toByteArray(),
                 new DataFile(

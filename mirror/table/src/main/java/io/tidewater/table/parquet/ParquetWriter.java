@@ -158,7 +158,7 @@ public final class ParquetWriter {
         List<RowGroup> moved = new ArrayList<>();
         for (RowGroup group : groups) {
             List<ChunkEncoder.Written> chunks = written.get(group.index());
-            moved.add(new RowGroup(group.index(), group.firstRow(), group.rows(), group.keys(), chunksOf(chunks)));
+            moved.add(new RowGroup("", group.index(), group.firstRow(), group.rows(), group.keys(), chunksOf(chunks)));
         }
         byte[] index = new FileIndex(moved).encode();
         var tail = new ByteOutput();
@@ -211,7 +211,7 @@ public final class ParquetWriter {
             chunks.add(ChunkEncoder.write(column, !keyColumnIds.contains(column.id()), buffers[i], file));
         }
         written.add(chunks);
-        groups.add(new RowGroup(groups.size(), writtenRows, bufferedRows, keys, chunksOf(chunks)));
+        groups.add(new RowGroup("", groups.size(), writtenRows, bufferedRows, keys, chunksOf(chunks)));
         writtenRows += bufferedRows;
         largestGroupBytes =
                 Math.max(largestGroupBytes, bufferedStringBytes + (long) Long.BYTES * bufferedRows * columns.size());

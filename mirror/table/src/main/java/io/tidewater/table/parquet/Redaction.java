@@ -26,9 +26,9 @@ public record Redaction(List<ColumnChunk> blanked, int tailOffset, byte[] tail, 
 
     /** Makes one read. */
     public static Redaction keeping(Set<Integer> columnIds, DataFile file, ByteSource source) {
-        int footerOffset = file.indexOffset() + file.indexLength();
         ByteSource fetched = source.fetched(file.indexOffset(), file.length() - file.indexOffset());
-        byte[] stored = fetched.read(footerOffset, file.length() - TRAILER_BYTES - footerOffset);
+        byte[] stored =
+                Arrays.copyOf(FooterChecksum.read(file, fetched), file.length() - TRAILER_BYTES - file.footerOffset());
         byte[] footer = withoutBounds(stored, columnIds);
         byte[] tail = new byte[file.length() - file.indexOffset()];
         // A reader stops at the footer's own end, and ignores the zeros that make up its length.

@@ -1,5 +1,6 @@
 package io.tidewater.table.parquet;
 
+import io.tidewater.table.codec.CorruptDataException;
 import io.tidewater.table.key.KeyEncoding;
 import io.tidewater.table.key.KeyRange;
 import io.tidewater.table.key.Keys;
@@ -24,9 +25,10 @@ import org.jspecify.annotations.Nullable;
  * type asked for. One that the file lacks reads as its {@link FormerColumn}, or else as its initial default.
  * The rows of one key may straddle two groups.
  *
+ * @param object the one that holds its file, to be named if that is damaged; empty before it is stored
  * @param chunks in the order of the file's columns
  */
-public record RowGroup(int index, int firstRow, int rows, KeyRange keys, List<ColumnChunk> chunks) {
+public record RowGroup(String object, int index, int firstRow, int rows, KeyRange keys, List<ColumnChunk> chunks) {
     private record Constant(ColumnType type, Optional<Value> value) {}
 
     public RowGroup {
@@ -74,7 +76,11 @@ public record RowGroup(int index, int firstRow, int rows, KeyRange keys, List<Co
                     .orElseGet(() -> ColumnVector.repeat(
                             column.type(), column.initialDefault().orElse(null), rows));
         }
-        return ChunkDecoder.decode(chunk, source, rows, column, numbers, strings);
+        try {
+            return ChunkDecoder.decode(chunk, source, rows, column, numbers, strings);
+        } catch (CorruptDataException e) {
+            throw e.in(object);
+        }
     }
 
     private Optional<FormerColumn> former(Column column) {
@@ -102,7 +108,11 @@ public record RowGroup(int index, int firstRow, int rows, KeyRange keys, List<Co
     /** About the heap that the column's strings take once read. It reads the chunk, and decodes nothing. */
     public long decodedBytes(ByteSource source, Column column) {
         ColumnChunk chunk = chunkFor(column);
-        return chunk == null || column.type().isLong() ? 0 : ChunkDecoder.pageBytes(chunk, source, column);
+        try {
+            return chunk == null || column.type().isLong() ? 0 : ChunkDecoder.pageBytes(chunk, source, column);
+        } catch (CorruptDataException e) {
+            throw e.in(object);
+        }
     }
 
     /** Those of the columns that the file has. */

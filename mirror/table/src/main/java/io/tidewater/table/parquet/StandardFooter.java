@@ -37,9 +37,6 @@ import org.apache.parquet.format.Util;
 
 /** Builds the footer that other Parquet readers use. */
 final class StandardFooter {
-    /** The form is the one that parquet-java parses before it trusts a file's statistics. */
-    private static final String CREATED_BY = "tidewater version 1.0.0 (build 1)";
-
     private final List<SchemaElement> fields = new ArrayList<>();
     private final List<org.apache.parquet.format.RowGroup> groups = new ArrayList<>();
 
@@ -87,7 +84,7 @@ final class StandardFooter {
                 new ArrayList<>(List.of(new SchemaElement("table").setNum_children(fields.size())));
         schema.addAll(fields);
         FileMetaData metadata = new FileMetaData(1, schema, rows, groups)
-                .setCreated_by(CREATED_BY)
+                .setCreated_by(FooterChecksum.CREATED_BY)
                 .setColumn_orders(Collections.nCopies(fields.size(), ColumnOrder.TYPE_ORDER(new TypeDefinedOrder())));
         write(metadata, file);
     }
@@ -100,6 +97,7 @@ final class StandardFooter {
             throw new UncheckedIOException(e);
         }
         file.writeInt(file.size() - start);
+        FooterChecksum.seal(file.array(), start, file.size());
     }
 
     private static SchemaElement annotate(SchemaElement field, ColumnType type) {

@@ -2,12 +2,14 @@ package io.tidewater.table.state;
 
 import io.tidewater.base.Environment;
 import io.tidewater.objects.ObjectStore;
+import io.tidewater.table.codec.ByteInput;
 import io.tidewater.table.codec.ByteOutput;
 import io.tidewater.table.codec.CorruptDataException;
 import io.tidewater.table.parquet.ByteSource;
 import io.tidewater.table.parquet.ColumnChunk;
 import io.tidewater.table.parquet.DataFile;
 import io.tidewater.table.parquet.FileIndex;
+import io.tidewater.table.parquet.FooterChecksum;
 import io.tidewater.table.parquet.MissingFileException;
 import io.tidewater.table.parquet.RowGroup;
 import java.util.Optional;
@@ -44,7 +46,24 @@ public record Damage(Extent extent, int checksum) {
                 }
             }
         }
-        return Optional.empty();
+        byte[] footer = stored.read(file.footerOffset(), file.length() - file.footerOffset());
+        return FooterChecksum.isSound(footer) ? Optional.empty() : Optional.of(of(file, file.footerOffset(), footer));
+    }
+
+    /** The same for a range that ends with its own checksum. */
+    public static Optional<Damage> find(Environment environment, ObjectStore store, Extent extent) {
+        byte[] bytes;
+        try {
+            bytes = extent.read(environment, store);
+        } catch (MissingFileException | CorruptDataException _) {
+            return Optional.empty();
+        }
+        try {
+            var _ = ByteInput.ofChecksummed(extent.object(), bytes);
+            return Optional.empty();
+        } catch (CorruptDataException _) {
+            return Optional.of(new Damage(extent, checksumOf(bytes)));
+        }
     }
 
     private static Damage of(DataFile file, int offset, byte[] bytes) {

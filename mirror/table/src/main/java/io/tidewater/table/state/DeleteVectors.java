@@ -4,6 +4,7 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.tidewater.base.Environment;
 import io.tidewater.objects.ObjectStore;
+import io.tidewater.table.codec.CorruptDataException;
 import io.tidewater.table.parquet.MissingFileException;
 import io.tidewater.table.vector.Mask;
 import java.util.function.Predicate;
@@ -53,10 +54,20 @@ public final class DeleteVectors {
         cache.asMap().keySet().removeIf(stored -> !wanted.test(stored.extent()));
     }
 
+    /** Makes one request, and leaves the cache alone. */
+    private Mask fetch(Deletes.Stored stored) {
+        try {
+            return stored.decode(stored.extent().read(environment, store));
+        } catch (CorruptDataException e) {
+            new SuspectObjects(environment, store).report(e);
+            throw e;
+        }
+    }
+
     private Mask load(Deletes.Stored stored) {
         Mask mask = cache.getIfPresent(stored);
         if (mask == null) {
-            mask = stored.decode(stored.extent().read(environment, store));
+            mask = fetch(stored);
             remember(stored, mask);
         }
         return mask;

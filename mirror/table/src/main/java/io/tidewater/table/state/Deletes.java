@@ -21,7 +21,7 @@ public record Deletes(Optional<Stored> stored, Mask recent) {
         }
 
         public Mask decode(byte[] bytes) {
-            return Mask.readFrom(ByteInput.ofChecksummed("A delete vector in " + extent.object(), bytes));
+            return Mask.readFrom(ByteInput.ofStored("A delete vector", extent.object(), bytes));
         }
 
         void writeTo(ByteOutput out) {

@@ -56,7 +56,7 @@ public record FeedPage(
 
     /** @param bytes those of {@link #extent} */
     public List<Step> decode(byte[] bytes) {
-        ByteInput in = ByteInput.ofChecksummed("The feed's page " + extent.object(), bytes);
+        ByteInput in = ByteInput.ofStored("A feed's page", extent.object(), bytes);
         List<Step> read = in.readList(() -> Step.readFrom(in, in::readString));
         in.check(read.size() == steps, "it is another page");
         return read;

@@ -5,6 +5,8 @@ import static io.tidewater.cluster.TestCluster.update;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidewater.base.Gauges;
+import io.tidewater.base.Role;
 import io.tidewater.cluster.TestCluster;
 import io.tidewater.testkit.Eventually;
 import io.tidewater.testkit.TestNodes;
@@ -13,6 +15,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -43,7 +46,50 @@ class RestoreIT {
             String byTime = "SELECT id FROM \"t$changes\" WHERE _commit_time > ";
             assertThat(read(cluster, "live", byTime + lostTime)).isEqualTo("72000");
             assertThat(read(cluster, "live", byTime + "'2020-01-01'")).isEqualTo("[2]");
+
+            theSourceFillsAnOlderBucket(cluster, feed + first);
+            aQueryNodeTellsTheSourceThatBothHaveGoneBack(cluster);
         }
+    }
+
+    private void theSourceFillsAnOlderBucket(TestCluster cluster, String feedQuery) throws Exception {
+        long served = commit(cluster, "INSERT INTO t VALUES (3)");
+        awaitRemembered(cluster, served - 1);
+        cluster.awaitStatus(status -> Long.valueOf(0).equals(status.sourceBacklogBytes()));
+        restartWithCopy(cluster, backup.resolve("store-1"), dir.resolve("data/store-1"));
+
+        awaitRows(cluster, "[2, 3]");
+        assertThat(read(cluster, "live", feedQuery)).isEqualTo("72000");
+        cluster.run("verify").succeeded();
+    }
+
+    /** Without its stamp the folder passes for no copy, as a snapshot of its volume does. */
+    private void aQueryNodeTellsTheSourceThatBothHaveGoneBack(TestCluster cluster) throws Exception {
+        long served = commit(cluster, "INSERT INTO t VALUES (4)");
+        cluster.run("down").succeeded();
+        TestNodes.wipe(backup.resolve("source-1/stamp"));
+        for (String node : List.of("store-1", "source-1")) {
+            TestNodes.copyDisk(backup.resolve(node), dir.resolve("data").resolve(node));
+        }
+        cluster.run("up").succeeded();
+
+        awaitRows(cluster, "[]");
+        assertThat(commit(cluster, "INSERT INTO t VALUES (5)")).isGreaterThan(served);
+    }
+
+    private static void awaitRemembered(TestCluster cluster, long position) {
+        cluster.awaitStatus(status -> status.nodes().stream()
+                .filter(node -> node.role() == Role.QUERY)
+                .allMatch(node ->
+                        node.gauges().getOrDefault(Gauges.HIGHEST_POSITION, 0).longValue() >= position));
+    }
+
+    private static void awaitRows(TestCluster cluster, String rows) {
+        Eventually.until("the mirror opens", () -> {
+            String answer = read(cluster, "live", "SELECT id FROM t ORDER BY id");
+            assertThat(answer).isIn(rows, "55000", "57P03");
+            return answer.equals(rows);
+        });
     }
 
     @Test
