@@ -17,3 +17,6 @@
 **Tried to break it.** The outside check passed again. In runs with cuts between the query nodes, `status` named no problem once they had ended.
 The simulation's check for garbage was still too weak, since it exempted any number of memberships, and a pin of any length. It now demands that memberships cease after the faults, and exempts only the planned slots.
 A planted bug of each kind fails it. 1,890 fresh seeds passed both checks, though one first failed [for another reason](second-report-of-a-job.md).
+
+**Still open, with the markers of floors.** Requests to pause are deleted by now. The other two are a `Series`, whose reader takes one absent key as proof that it knows the newest. Deleting in order would be safe if it then also found its own marker, but that is a second request, in turn, for each commit and each check of a head.
+Sparing it by the time since the last look would rest safety on a clock, and a node of 0.5.0 would do neither. So nothing was changed. `ChainTest.oldMarkersOfTheFloorAreDeleted` is expected to fail.

@@ -4,7 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.apply.work.Limits;
 import io.tidewater.base.Position;
+import io.tidewater.log.Chain;
+import io.tidewater.log.Entry;
 import io.tidewater.log.LogSlot;
+import io.tidewater.table.metalog.Metalog;
+import io.tidewater.table.metalog.MetalogEntry;
 import io.tidewater.table.metalog.SchemaChange;
 import io.tidewater.table.state.Change;
 import io.tidewater.table.state.IndexDefinition;
@@ -15,6 +19,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -27,6 +32,8 @@ class MisfitLogsTest {
     enum Loss {
         END_OF_METALOG,
         UNCOMPACTED_BATCH,
+        DAMAGED_BATCH,
+        OVERWRITTEN_BATCH,
         CHECKPOINT,
         VERSION
     }
@@ -125,6 +132,22 @@ class MisfitLogsTest {
                 trade(orders);
                 trade(orders);
                 delete("metalog", mirror.batches.lastSlot().previous());
+            }
+            case DAMAGED_BATCH, OVERWRITTEN_BATCH -> {
+                IntStream.range(0, 4).forEach(_ -> trade(orders));
+                LogSlot slot = mirror.batches.lastSlot().previous();
+                Chain metalog = Metalog.chain(mirror.objects, mirror.clock, Batches.MIRROR);
+                Entry before = metalog.peek(slot.previous()).orElseThrow();
+                delete("metalog", slot);
+                if (loss == Loss.DAMAGED_BATCH) {
+                    mirror.objects.create("metalog/%020d".formatted(slot.value()), new byte[200]);
+                } else {
+                    byte[] fence =
+                            MetalogEntry.decode(before.payload()).repeated().encode();
+                    assertThat(metalog.takeOver(
+                                    Optional.of(before), before.epoch().next(), fence))
+                            .isPresent();
+                }
             }
             case CHECKPOINT -> mirror.state().checkpoint().objects().forEach(mirror.objects::delete);
             case VERSION -> delete("versions", mirror.state().version().previous());

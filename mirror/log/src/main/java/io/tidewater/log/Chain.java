@@ -147,7 +147,7 @@ public final class Chain {
                 epoch,
                 mirror,
                 payload);
-        return create(fence) ? Optional.of(new ChainWriter(this, environment, fence)) : Optional.empty();
+        return create(fence, false) ? Optional.of(new ChainWriter(this, environment, fence)) : Optional.empty();
     }
 
     /**
@@ -207,14 +207,22 @@ public final class Chain {
         }
     }
 
-    /** Whether the entry is now part of the chain. After a {@link StoreException} it may yet be, so ask again. */
-    boolean create(Entry entry) {
+    /**
+     * Whether the entry is now part of the chain. After a {@link StoreException} it may yet be, so ask again.
+     *
+     * @param followsOwn whether its writer made the entry before it. If a store has let a rival replace that, the rival has won.
+     */
+    boolean create(Entry entry, boolean followsOwn) {
         long slot = entry.slot().value();
         List<Long> recent = LongStream.of(slot, slot - 1, slot - 2)
                 .filter(it -> it > 0)
                 .boxed()
                 .toList();
         List<Optional<UUID>> ids = environment.inParallel(recent, this::idAt);
+        if (followsOwn
+                && ids.get(1).filter(id -> !id.equals(entry.predecessor())).isPresent()) {
+            return false;
+        }
         requireNoHoleBefore(entry, ids.subList(1, ids.size()));
         // Some stores ignore the condition while they cannot read, so a slot that is seen to be another's is not even
         // tried.

@@ -61,7 +61,7 @@ public final class ChainWriter {
     }
 
     private boolean settle(Entry entry) {
-        boolean created = RETRY.call(environment, () -> chain.create(entry), StoreException.class, e -> {
+        boolean created = RETRY.call(environment, () -> chain.create(entry, true), StoreException.class, e -> {
             trouble = Optional.of("Cannot write %s: %s".formatted(chain.name(), e.getMessage()));
             return true;
         });

@@ -8,6 +8,7 @@ import io.tidewater.base.UserError;
 import io.tidewater.testkit.FaultyStore;
 import io.tidewater.testkit.FaultyStore.Fault;
 import io.tidewater.testkit.FaultyStore.Verb;
+import io.tidewater.testkit.KnownBug;
 import io.tidewater.testkit.MemoryStore;
 import io.tidewater.testkit.SeededEnvironment;
 import java.util.List;
@@ -96,6 +97,36 @@ class ChainTest {
             return Fault.NONE;
         });
         assertThat(writer.append(PAYLOAD).slot().value()).isEqualTo(6);
+    }
+
+    @Test
+    void aWriterWhoseEntryARivalHasOverwrittenIsFenced() {
+        ChainWriter old = takeOver(healthy, 1);
+        ChainWriter usurper = takeOver(troubled, 2);
+        store.delete("log/" + Chain.padded(2));
+        Entry late = old.append(PAYLOAD);
+        faulty.follow((_, _) -> {
+            assertThat(usurper.trouble()).as("a wait for the bucket").isEmpty();
+            return Fault.NONE;
+        });
+
+        assertThatThrownBy(() -> usurper.append(PAYLOAD)).isInstanceOf(FencedException.class);
+        assertThat(takeOver(healthy, 2).last().predecessor()).isEqualTo(late.id());
+    }
+
+    @Test
+    @KnownBug(value = "One GET proves the floor, so no marker may go", failsWith = "the markers")
+    void oldMarkersOfTheFloorAreDeleted() {
+        ChainWriter writer = takeOver(healthy, 1);
+        for (int slot = 2; slot <= 200; slot++) {
+            append(writer, 1);
+            cleanBelow(slot);
+        }
+        assertThat(store.keys().stream()
+                        .filter(key -> key.startsWith("floors/"))
+                        .count())
+                .as("the markers")
+                .isLessThan(100);
     }
 
     @Test

@@ -42,6 +42,11 @@ public final class LogFit {
     /** A committer that runs writes several entries in this time. */
     private static final Duration SECOND_LOOK = Duration.ofSeconds(5);
 
+    private static final int ENTRIES_AT_ONCE = 64;
+
+    /** More than apply reads ahead of what it has merged, so that whatever has stopped it is among them. */
+    private static final int CHECKED_ENTRIES = 5000;
+
     /**
      * @param reached the furthest batch that the version log is known to name
      * @param state the empty one, if it cannot be loaded
@@ -140,7 +145,7 @@ public final class LogFit {
         } catch (CancellationException e) {
             throw e;
         } catch (UserError | DamagedLogException | CorruptDataException | IllegalStateException _) {
-            // A newer format or a damaged entry is no sign of a restore, and the nodes that need it report it.
+            // A newer format or a damaged head is no sign of a restore, and the nodes that need it report it.
             return Optional.empty();
         }
     }
@@ -185,12 +190,22 @@ public final class LogFit {
         }
         LogSlot next = compacted.batch().next();
         try {
-            return metalog.read(next, 1).stream()
-                            .anyMatch(entry ->
-                                    MetalogEntry.decode(entry.payload()).after().equals(compacted.position()))
-                    && metalog.isWholeFrom(next);
-        } catch (BelowFloorException _) {
+            return isSoundFrom(next, compacted.position()) && metalog.isWholeFrom(next);
+        } catch (BelowFloorException | DamagedLogException _) {
             return false;
         }
+    }
+
+    /** An entry may be damaged, or a store may have let a second writer replace it. */
+    private boolean isSoundFrom(LogSlot first, Position after) {
+        List<Entry> entries = metalog.read(first, ENTRIES_AT_ONCE);
+        if (entries.isEmpty()
+                || !MetalogEntry.decode(entries.getFirst().payload()).after().equals(after)) {
+            return false;
+        }
+        for (int read = 0; read < CHECKED_ENTRIES && entries.size() == ENTRIES_AT_ONCE; read += ENTRIES_AT_ONCE) {
+            entries = metalog.readAfter(entries.getLast(), ENTRIES_AT_ONCE);
+        }
+        return true;
     }
 }
