@@ -20,6 +20,7 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /** Follows a table's feed from its start, as strictly as a consumer could. */
 final class FeedReplay {
@@ -67,6 +68,20 @@ final class FeedReplay {
         List<Integer> columns = table.columns().stream().map(Column::id).toList();
         return read(mirror, new ScanRequest(table.id(), true, columns, Filter.TRUE, null, List.of())).stream()
                 .flatMap(List::stream)
+                .toList();
+    }
+
+    /** What its entries show in a column that is held as text, without the nulls. */
+    static List<String> texts(Snapshot mirror, TableSchema table, String name, Filter filter) {
+        List<Integer> column = table.columns().stream()
+                .filter(it -> it.name().equals(name))
+                .map(Column::id)
+                .toList();
+        return read(mirror, new ScanRequest(table.id(), true, column, filter, null, List.of())).stream()
+                .flatMap(List::stream)
+                .flatMap(value -> value instanceof Value.OfBytes(byte[] text)
+                        ? Stream.of(new String(text, UTF_8))
+                        : Stream.empty())
                 .toList();
     }
 

@@ -10,6 +10,8 @@ import io.tidewater.postgres.connection.SourceDatabase;
 import io.tidewater.postgres.history.PositionShift;
 import io.tidewater.postgres.slot.SlotState;
 import io.tidewater.scan.snapshot.Snapshot;
+import io.tidewater.table.filter.Filter;
+import io.tidewater.table.metalog.ChangeColumns;
 import io.tidewater.table.schema.ClockFall;
 import io.tidewater.table.schema.TableSchema;
 import io.tidewater.table.schema.Value;
@@ -53,6 +55,29 @@ class FeedTest extends OnEachVersion {
         Snapshot mirror = rig.settled();
         assertThat(FeedReplay.operationsAfter(mirror, MirrorRig.table(mirror, "t"), 0))
                 .containsExactly("insert", "delete", "truncate", "insert");
+    }
+
+    /** A table without a key is copied again for it. */
+    @ParameterizedTest
+    @ValueSource(strings = {"id int", "id int PRIMARY KEY"})
+    void noEntryShowsAFieldThatHasBeenDropped(String key) {
+        rig.sql("""
+                CREATE TYPE card AS (pin text, holder int); CREATE TYPE wallet AS (cards card[]); CREATE TYPE size AS (w int);
+                CREATE TABLE t (%s, c card, w wallet, s size); INSERT INTO t SELECT 1, c, ROW(ARRAY[c])::wallet, '(1)' FROM CAST('(secret,1)' AS card) x, LATERAL (SELECT x) l(c)""".formatted(key));
+        rig.start();
+        long before = rig.settled().position().value();
+        rig.sql("ALTER TYPE card DROP ATTRIBUTE pin; ALTER TYPE size ADD ATTRIBUTE h int");
+
+        Snapshot mirror = rig.assertMirrored();
+        TableSchema table = MirrorRig.table(mirror, "t");
+        for (String column : List.of("c", "w")) {
+            assertThatThrownBy(() -> FeedReplay.texts(mirror, table, column, Filter.TRUE))
+                    .hasMessageContaining("cannot hold exactly");
+        }
+        assertThat(FeedReplay.texts(mirror, table, "s", Filter.TRUE)).contains("(1)", "(1,)");
+        assertThat(FeedReplay.texts(
+                        mirror, table, "c", Filter.above(ChangeColumns.POSITION.id(), new Value.OfLong(before), false)))
+                .containsOnly("(1)");
     }
 
     @Test

@@ -125,7 +125,8 @@ final class SchemaPlanner {
         List<Column> columns = now.columns().stream()
                 .flatMap(column -> alteredColumn(
                         column, notice.defaults().get(column.name()), EnumLabels.renames(column, table.source(), now))
-                        .or(() -> retyped(column, notice.zoneOf(column.name(), zones), isEmpty))
+                        .filter(_ -> !table.source().losesFieldOf(column.number(), now))
+                        .or(() -> retyped(now, column, notice.zoneOf(column.name(), zones), isEmpty))
                         .stream())
                 .toList();
         if (columns.size() < now.columns().size()) {
@@ -211,20 +212,20 @@ final class SchemaPlanner {
     }
 
     /** Stored values cannot be read as they are under the new type, so the column goes on under another id. */
-    private Optional<Column> retyped(SourceColumn now, @Nullable ZoneId zone, boolean isEmpty) {
+    private Optional<Column> retyped(SourceTable described, SourceColumn now, @Nullable ZoneId zone, boolean isEmpty) {
         return table.source()
                 .column(now.number())
                 .filter(_ -> table.canRefill(Set.of(now.number())))
-                .map(before -> successor(before, now, zone))
+                .map(before -> successor(before, described, now, zone))
                 .map(column -> isEmpty && !table.isPartial()
                         ? Refill.cleared(column, !now.notNull())
                         : Refill.marked(column, table.schema().version() + 1));
     }
 
-    private Column successor(SourceColumn before, SourceColumn now, @Nullable ZoneId zone) {
+    private Column successor(SourceColumn before, SourceTable described, SourceColumn now, @Nullable ZoneId zone) {
         Column old = table.columnOf(before);
         Column fresh = MirroredTable.column(now, table.textColumns());
-        return Successions.converted(table, old, now, fresh, Optional.ofNullable(zone))
+        return Successions.converted(table, old, described, now, fresh, Optional.ofNullable(zone))
                 .succeededAs(old.id() + Column.ID_STEP);
     }
 

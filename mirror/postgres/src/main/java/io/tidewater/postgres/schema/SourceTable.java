@@ -3,6 +3,7 @@ package io.tidewater.postgres.schema;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.annotation.JsonIgnore;
+import com.google.common.base.Splitter;
 import io.tidewater.base.Json;
 import io.tidewater.postgres.connection.SourceConnection;
 import io.tidewater.table.schema.Attributes;
@@ -120,6 +121,22 @@ public record SourceTable(
     public boolean isRespelledBy(Map<Long, String> others) {
         return spellings.entrySet().stream()
                 .anyMatch(it -> !others.getOrDefault(it.getKey(), it.getValue()).equals(it.getValue()));
+    }
+
+    /** Whether a composite type, at any depth of one of its columns, has lost a field by a later description. */
+    boolean losesFieldOf(int column, SourceTable later) {
+        return column(column).stream()
+                .filter(it -> !it.typeName().startsWith("enum("))
+                .flatMap(it -> it.spelledBy().stream())
+                .anyMatch(oid -> fieldsOf(oid)
+                        .flatMap(had -> later.fieldsOf(oid).filter(has -> !has.containsAll(had)))
+                        .isPresent());
+    }
+
+    private Optional<List<String>> fieldsOf(long oid) {
+        return Optional.ofNullable(spellings.get(oid))
+                .filter(spelling -> spelling.matches("[0-9,]*"))
+                .map(Splitter.on(',').omitEmptyStrings()::splitToList);
     }
 
     public boolean hasNameOf(SourceTable other) {

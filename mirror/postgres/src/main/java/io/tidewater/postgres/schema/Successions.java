@@ -70,9 +70,11 @@ final class Successions {
             for (SourceColumn source : now.source().columns()) {
                 Column column = now.columnOf(source);
                 find(column)
-                        .map(old -> old.type().equals(column.type()) || SchemaPlanner.widens(old.type(), column.type())
+                        .map(old -> (old.type().equals(column.type())
+                                                || SchemaPlanner.widens(old.type(), column.type()))
+                                        && !table.source().losesFieldOf(Column.place(old.id()), now.source())
                                 ? old
-                                : converted(table, old, source, column, zones.apply(source.name()))
+                                : converted(table, old, now.source(), source, column, zones.apply(source.name()))
                                         .succeededAs(Predecessor.unstoredId(column)))
                         .or(() -> Optional.of(Predecessor.unknown(column))
                                 .filter(_ -> source.number() <= table.source().lastColumnNumber()))
@@ -102,7 +104,16 @@ final class Successions {
 
     /** The values of {@code old}, a column of {@code table}, as those of its successor. */
     static FormerColumn converted(
-            MirroredTable table, Column old, SourceColumn source, Column successor, Optional<ZoneId> zone) {
+            MirroredTable table,
+            Column old,
+            SourceTable now,
+            SourceColumn source,
+            Column successor,
+            Optional<ZoneId> zone) {
+        if (table.source().losesFieldOf(Column.place(old.id()), now)) {
+            // The text of such a value still has the field, in the place of the next.
+            return new FormerColumn(old, Conversion.NONE, successor);
+        }
         DataType from = old.type().kind() == ColumnType.Kind.OTHER
                 ? table.source()
                         .column(Column.place(old.id()))

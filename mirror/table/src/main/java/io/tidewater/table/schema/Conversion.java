@@ -21,6 +21,10 @@ import java.util.regex.Pattern;
  * @param zone relates wall clocks to instants. Without it, neither has an equal among the others.
  */
 public record Conversion(DataType from, DataType to, Optional<ZoneId> zone) {
+    /** Finds no equal for any value. */
+    public static final Conversion NONE =
+            new Conversion(DataType.of(PgType.UNKNOWN), DataType.of(PgType.UNKNOWN), Optional.empty());
+
     private static final Set<String> NOT_FINITE = Set.of("NaN", "Infinity", "-Infinity");
 
     /** No setting changes what these spellings mean. */
@@ -34,7 +38,9 @@ public record Conversion(DataType from, DataType to, Optional<ZoneId> zone) {
     /** Takes and gives the text that PostgreSQL prints in UTC. */
     Optional<String> apply(String text) {
         try {
-            if (to.base().isString()) {
+            if (equals(NONE)) {
+                return Optional.empty();
+            } else if (to.base().isString()) {
                 return Optional.of(asString(text));
             }
             boolean isText = from.base().isString() || from.base() == PgType.JSON || from.base() == PgType.JSONB;
