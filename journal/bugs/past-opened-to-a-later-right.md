@@ -10,4 +10,6 @@
 
 **Test.** `AsOfIT.aLaterRightOpensNothingThatWasDroppedBeforeIt`.
 
-**Left,** without tests. The feed still shows the field: the check goes by the read's position, not by each entry's. Refusing by the time of the grant would close such columns for good. A change of type that `live` has yet to reach is not seen, since outlines hold no types.
+**Behind a backlog.** A change of type that `live` had yet to reach went unseen, since outlines held no types. Each table now has an outline of its columns' types, and `MigratedRulesIT.norAFieldThatWasDroppedBeforeItsColumnGotAnotherType` covers that. The cost: after DDL on a table's columns, a user's read of its composite columns waits until `live` has that DDL.
+
+[The feed](feed-showed-a-dropped-field.md) had another cause.

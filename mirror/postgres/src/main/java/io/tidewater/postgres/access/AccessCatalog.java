@@ -72,7 +72,7 @@ record AccessCatalog(
             UNION ALL SELECT (oid, relname, reloptions, relnamespace, relowner, relacl, relrowsecurity, relforcerowsecurity)::text FROM %s
             UNION ALL SELECT (attrelid, attnum, attacl, attisdropped)::text FROM pg_attribute WHERE attacl IS NOT NULL
             UNION ALL SELECT (oid, xmin)::text FROM %s
-            UNION ALL SELECT (oid, (SELECT sum(hashname(attname)::bigint * attnum) FROM pg_attribute WHERE attrelid = own.oid AND attnum > 0),
+            UNION ALL SELECT (oid, (SELECT sum((hashname(attname) + atttypid::bigint) * attnum) FROM pg_attribute WHERE attrelid = own.oid AND attnum > 0),
                 CASE WHEN relkind = 'v' THEN (SELECT xmin FROM pg_rewrite WHERE ev_class = own.oid AND rulename = '_RETURN') END)::text
               FROM (SELECT oid, relkind FROM %2$s UNION ALL SELECT oid, relkind FROM pg_class WHERE relkind = 'c') own
             UNION ALL SELECT (oid, xmin)::text FROM pg_enum
@@ -159,6 +159,8 @@ record AccessCatalog(
                         byOid(link, OutlineRow.OF_TYPES, OutlineRow.class),
                         Kind.DROPPED_FIELDS,
                         byOid(link, OutlineRow.OF_DROPPED_FIELDS, OutlineRow.class),
+                        Kind.COLUMN_TYPES,
+                        byOid(link, OutlineRow.OF_COLUMN_TYPES, OutlineRow.class),
                         Kind.OWN_OPERATORS,
                         byOid(link, OutlineRow.OF_OPERATORS, OutlineRow.class)),
                 withPasswords(link));

@@ -57,6 +57,12 @@ record OutlineRow(String schema, String name, List<String> columns, List<Long> p
             FROM holders WHERE relation <> 0 GROUP BY relation
             HAVING EXISTS (SELECT FROM %s AND c.oid = relation)""".formatted(AccessCatalog.OWN_RELATIONS);
 
+    /** A new column is a change too, since it may have had another type between two looks. */
+    static final String OF_COLUMN_TYPES = """
+            SELECT c.oid::bigint, json_build_object('schema', '', 'name', '', 'columns', '[]'::json, 'stamp', 0, 'parts', ARRAY[
+              hashtextextended(ARRAY(SELECT atttypid FROM pg_attribute WHERE attrelid = c.oid AND attnum > 0 ORDER BY attnum)::text COLLATE "C", 0)])
+            FROM %s AND relkind <> 'v'""".formatted(AccessCatalog.OWN_RELATIONS);
+
     /** Any role may make them for its temporary types, where no other session finds them. */
     static final String OF_OPERATORS = """
             WITH lasting AS (SELECT oid FROM pg_namespace WHERE nspname !~ '^pg_temp')

@@ -268,6 +268,11 @@ public final class Redefinitions {
             note("a column's type in table", table.name(), standing(dropped, () -> false), false);
         }
         // The record tells nothing of a type that the column no longer has.
+        if (!used.stream().allMatch(this::hasBaseType)) {
+            meant.flatMap(now -> record.outline(Kind.COLUMN_TYPES, now))
+                    .ifPresent(types -> note(
+                            "a column's type in table", table.name(), standing(Optional.of(types), () -> true), false));
+        }
         if (live.position > then.position) {
             List<Column> present = meant.flatMap(now -> live.namespace.views().table(now))
                     .map(TableSchema::sourceColumns)
@@ -278,6 +283,14 @@ public final class Redefinitions {
                                     && (isReplaced ? now.name().equals(column.name()) : now.id() == column.id())));
             note("a column's type in table", table.name(), Standing.of(keepTypes), false);
         }
+    }
+
+    /** Such as an extension's, which has no fields. */
+    private boolean hasBaseType(Column column) {
+        return SqlType.of(column.type()).scalar().identity() instanceof UserType type
+                && SourceType.of(then.namespace.database(), type)
+                        .filter(known -> "b".equals(known.catalog().get("typtype")))
+                        .isPresent();
     }
 
     private Optional<ObjectOutline> outlineOf(UserType type) {

@@ -42,6 +42,8 @@ public final class SourceAccess {
         TYPE_OUTLINE("type_outline."),
         /** By a table's oid, of the fields that have been dropped at any depth of its columns' types, if there are any. */
         DROPPED_FIELDS("dropped_fields."),
+        /** By a table's oid, of the types that its columns have. */
+        COLUMN_TYPES("column_types."),
         /** Under the oid 0, of all operators and casts of the database's own, if there are any. */
         OWN_OPERATORS("own_operators.");
 

@@ -122,6 +122,35 @@ class MigratedRulesIT {
         assertThat(draw.faults).isEmpty();
     }
 
+    @Test
+    void norAFieldThatWasDroppedBeforeItsColumnGotAnotherType() throws SQLException {
+        update(admin, """
+                CREATE TYPE public.pass AS (holder int, pin int);
+                CREATE TABLE public.passes AS SELECT 1 AS id, (1, 9)::public.pass AS pass""");
+        cluster.awaitPostgres();
+        try (Connection live = ann.connect("live")) {
+            cluster.run("pause apply").succeeded();
+            try {
+                update(admin, "INSERT INTO public.flood SELECT generate_series(1, 60000)");
+                cluster.awaitStatus(status -> status.toString().contains("source.max_pending_rows"));
+                update(admin, """
+                        ALTER TYPE public.pass DROP ATTRIBUTE pin; ALTER TABLE public.passes ALTER pass TYPE jsonb USING to_jsonb(pass);
+                        GRANT SELECT ON public.passes TO ann""");
+                Eventually.until(
+                        "the rights have arrived",
+                        () -> outcome(live, "SELECT id FROM passes").equals("[1]"));
+                update(live, "SET statement_timeout = 300");
+
+                assertThat(outcome(live, "SELECT pass FROM passes")).isIn(REFUSALS);
+            } finally {
+                cluster.run("resume apply").succeeded();
+            }
+            cluster.awaitPostgres();
+            update(live, "RESET statement_timeout");
+            assertThat(outcome(live, "SELECT pass FROM passes")).isEqualTo("[{\"holder\": 1}]");
+        }
+    }
+
     private static void awaitSource(Connection live) throws SQLException {
         update(
                 live,
