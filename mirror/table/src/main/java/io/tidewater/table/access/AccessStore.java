@@ -7,6 +7,7 @@ import io.tidewater.base.Json;
 import io.tidewater.base.Position;
 import io.tidewater.base.UserError;
 import io.tidewater.objects.Listing;
+import io.tidewater.objects.ObjectInfo;
 import io.tidewater.objects.ObjectStore;
 import io.tidewater.objects.Retries;
 import io.tidewater.objects.StoreException;
@@ -18,7 +19,8 @@ import java.util.function.UnaryOperator;
 /**
  * The access list as numbered objects, {@code access/1}, {@code access/2} and so on. Each holds the whole list and is
  * created only if absent, so two changes never overwrite one another. None is ever deleted. Each change is
- * stored under two numbers and readers list, so no one object that the store loses can undo or hide it. Any thread may call.
+ * stored under two numbers and readers list, so no one object that the store loses can undo or hide it. A reader
+ * that finds the newest gone puts it back. Any thread may call.
  *
  * <p>An empty object such as {@code access/3.1234} dates a change by the mirror's position.
  */
@@ -130,7 +132,11 @@ public final class AccessStore {
         Revision known = newest;
         String after = known.number() == 0 ? "" : key(known.number());
         // A single request shows soon that the store is away, where a listing repeats it.
-        if (store.list(PREFIX, after, 1).isEmpty()) {
+        List<ObjectInfo> fromKnown = store.list(PREFIX, after.isEmpty() ? "" : key(known.number() - 1) + "z", 2);
+        if (fromKnown.stream().noneMatch(object -> object.key().matches(PREFIX + "\\d{12}"))) {
+            putBack(known);
+        }
+        if (fromKnown.stream().allMatch(object -> object.key().equals(after))) {
             return known;
         }
         return new Listing(environment, store, PREFIX, "\\d{12}")
@@ -140,6 +146,13 @@ public final class AccessStore {
                         .findFirst()
                         .map(this::adopt)
                         .orElse(known);
+    }
+
+    /** Others would go by an older list. A bucket that has none was emptied, and stays so. */
+    private void putBack(Revision lost) {
+        if (lost.number() > 0 && !store.list(PREFIX, "", 1).isEmpty()) {
+            Retries.createUnique(environment, store, key(lost.number()), Json.bytes(lost));
+        }
     }
 
     private synchronized Revision adopt(Revision found) {

@@ -65,7 +65,36 @@ class AccessStoreTest {
     }
 
     @Test
-    @KnownBug(value = "Losing both objects of the newest change undoes it", failsWith = "ben")
+    void aRunningNodePutsBackBothObjectsOfTheNewestChange() {
+        AccessStore running = open();
+        open().update(list -> list.with(user("ana")).with(user("ben")));
+        open().update(list -> list.without("ben"));
+        running.refresh();
+        store.list("access/", "access/000000000002", 10).forEach(object -> store.delete(object.key()));
+
+        running.refresh();
+
+        assertThat(open().refresh().users()).map(User::name).containsExactly("ana");
+        open().update(list -> list.without("ana"));
+        assertThat(running.refresh().users()).isEmpty();
+    }
+
+    @Test
+    void itPutsNothingIntoABucketThatWasEmptied() {
+        AccessStore running = open();
+        open().update(list -> list.with(user("ana")));
+        running.refresh();
+        store.list("", "", 10).forEach(object -> store.delete(object.key()));
+
+        running.refresh();
+
+        assertThat(store.list("", "", 10)).isEmpty();
+    }
+
+    @Test
+    @KnownBug(
+            value = "With no query node running, losing both objects of the newest change undoes it",
+            failsWith = "ben")
     void twoLostObjectsBringNoUserBack() {
         open().update(list -> list.with(user("ben")));
         open().update(list -> list.without("ben"));
