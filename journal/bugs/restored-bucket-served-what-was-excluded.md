@@ -12,6 +12,6 @@
 
 **Cost.** The mirror is closed for that copy. So it is if someone advances the slot while capture is down.
 
-**What stays.** A query node without its folder cannot tell until capture has started.
+**Without a folder.** Such a node served the bucket until capture had started. It still has the cluster's file, so it now compares its exclusions with those that the bucket records, and refuses reads until capture's next commit. Making every new node wait for capture would have cost each replacement during an outage of PostgreSQL. `RestoredBucketIT.norByOneWithoutItsFolderWhileCaptureIsDown` covers it.
 
-**Expected to fail.** `RestoredBucketIT.norByOneWithoutItsFolderWhileCaptureIsDown`.
+**What stays.** If the file went back too, nothing tells the bucket from a present one.

@@ -138,7 +138,7 @@ public final class MirrorFollower implements Mirror, AutoCloseable {
                 context.config().nodes(Role.QUERY).size() > 1);
         var options = FollowerOptions.of(context);
         var mirror = new MirrorFollower(environment, store, context.config().id(), options, Optional.of(peering));
-        mirror.follower.restoreGuard().remember(new Position(new HighestPosition(context).value()));
+        mirror.follower.restoreGuard().remember(new Position(new HighestPosition(context).value()), context.config());
         mirror.register(context.metrics());
         port.serve(mirror::answer);
         Duration purgeWithin = context.get(Settings.TABLES_PURGE_WITHIN);

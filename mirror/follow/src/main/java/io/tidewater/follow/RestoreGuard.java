@@ -1,9 +1,11 @@
 package io.tidewater.follow;
 
 import com.google.common.collect.Comparators;
+import io.tidewater.base.ClusterConfig;
 import io.tidewater.base.Position;
 import io.tidewater.scan.ReadException;
 import io.tidewater.scan.snapshot.History;
+import io.tidewater.table.schema.ChoiceMarks;
 import io.tidewater.table.schema.Superseded;
 import java.util.Optional;
 
@@ -16,14 +18,27 @@ final class RestoreGuard {
     /** Nothing before it is served. */
     private volatile Position floor = Position.ZERO;
 
+    /** The head that this node found, while that lacks an exclusion of the node's own settings. Capture's next commit settles it. */
+    private volatile Optional<Position> doubted = Optional.empty();
+
+    private Optional<ClusterConfig> uncompared = Optional.empty();
+
     /** @param published a position that this node saw in the metalog before it started */
-    void remember(Position published) {
+    synchronized void remember(Position published, ClusterConfig settings) {
         remembered = published;
+        uncompared = Optional.of(settings);
     }
 
     /** To be called with a history that has just been read to the store's head. */
     synchronized void observeLoaded(History history) {
-        isBehind = history.end(history.headBatch()).position().isBefore(remembered);
+        Position head = history.end(history.headBatch()).position();
+        isBehind = head.isBefore(remembered);
+        if (uncompared
+                .filter(settings -> ChoiceMarks.areBehind(history.newestDatabase(), settings))
+                .isPresent()) {
+            doubted = Optional.of(head);
+        }
+        uncompared = Optional.empty();
         observe(history);
     }
 
@@ -34,6 +49,7 @@ final class RestoreGuard {
         if (isBehind || Superseded.of(history.newestDatabase()).equals(Optional.of(Superseded.BUCKET))) {
             floor = Comparators.max(floor, new Position(head.value() + 1));
         }
+        doubted = doubted.filter(head::isAtOrBefore);
     }
 
     void admit(Position position) {
@@ -41,6 +57,10 @@ final class RestoreGuard {
             throw new ReadException(
                     ReadException.Reason.INCOMPLETE,
                     "the bucket has gone back, as after a restore, and every table is still being copied from the source");
+        } else if (doubted.isPresent()) {
+            throw new ReadException(
+                    ReadException.Reason.INCOMPLETE,
+                    "the bucket lacks an exclusion of this node's settings, as after a restore, and capture has yet to start");
         }
     }
 }

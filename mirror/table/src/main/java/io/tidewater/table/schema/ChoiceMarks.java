@@ -1,7 +1,15 @@
 package io.tidewater.table.schema;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.google.common.base.Splitter;
+import io.tidewater.base.ClusterConfig;
+import io.tidewater.base.Json;
+import io.tidewater.base.Setting;
+import io.tidewater.base.Settings;
 import java.util.Optional;
+import java.util.function.Function;
+import java.util.stream.Stream;
 
 /** The attributes of a database that change whenever its mirrored tables and columns are chosen anew. */
 public final class ChoiceMarks {
@@ -45,6 +53,27 @@ public final class ChoiceMarks {
         String made = RECORD + "." + CHOSEN_IN;
         return !earlier.get(made).equals(later.get(made))
                 || !earlier.topic(IN_FORCE).equals(later.topic(IN_FORCE));
+    }
+
+    /** Whether these settings may leave out something that the recorded choice lets in, and are not older than it. */
+    public static boolean areBehind(Attributes database, ClusterConfig config) {
+        return database.get(RECORD + ".choice")
+                .map(json -> Json.parse(json.getBytes(UTF_8), Attributes.class))
+                .filter(choice -> isBehind(setting -> choice.get(setting.name()).orElse(setting.defaultText()), config))
+                .isPresent();
+    }
+
+    private static boolean isBehind(Function<Setting<?>, String> recorded, ClusterConfig config) {
+        Setting<Long> revision = Settings.SOURCE_REVISION;
+        int order = config.get(revision).compareTo(revision.parse(recorded.apply(revision)));
+        Splitter patterns = Splitter.on(',').trimResults().omitEmptyStrings();
+        String tables = config.get(Settings.SOURCE_TABLES);
+        boolean narrows = Stream.of(Settings.SOURCE_EXCLUDE_TABLES, Settings.SOURCE_EXCLUDE_COLUMNS)
+                        .anyMatch(setting -> !patterns.splitToList(recorded.apply(setting))
+                                .containsAll(patterns.splitToList(config.get(setting))))
+                || !(tables.equals(Settings.SOURCE_TABLES.defaultText())
+                        || tables.equals(recorded.apply(Settings.SOURCE_TABLES)));
+        return order > 0 || (order == 0 && narrows);
     }
 
     /** Whether some tables may still have what {@link #AHEAD} lists. */

@@ -73,7 +73,6 @@ class RestoredBucketIT {
 
     @Test
     @Order(2)
-    @KnownBug(value = "Without a folder only capture can tell that the bucket went back", failsWith = "(1,secret)")
     void norByOneWithoutItsFolderWhileCaptureIsDown() throws IOException {
         cluster.run("down").succeeded();
         TestNodes.wipe(data.resolve("query-1"));
