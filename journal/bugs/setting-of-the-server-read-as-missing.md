@@ -12,6 +12,8 @@
 
 **Cost.** One more polled query, which rests twenty times as long as it works.
 
-**Still open.** A computed name is never asked for, and a new one only at the next poll. Refusing every name that has not been asked for would close each new policy for seconds, and computed names for good.
+**Computed names.** If a reader of settings has a prefix such as `'app.'`, each literal word is tried after it. `AccessRecordTest.aSettingOfTheServerIsKnownThoughAHelperPutsItsPrefixOn` failed before.
+
+**Still open.** PostgreSQL lists such settings nowhere, and only answers by name. So a name that is computed otherwise is never asked for, and a new one only at the next poll. Refusing every name that has not been asked for would close each new policy for seconds, and computed names for good.
 
 **Expected to fail.** `AccessRecordTest.aSettingOfTheServerIsKnownThoughItsNameIsComputed`.

@@ -206,15 +206,26 @@ class AccessRecordTest extends OnEachVersion {
     }
 
     @Test
-    @KnownBug(value = "The server is asked only for settings that a literal names", failsWith = "the server's settings")
+    void aSettingOfTheServerIsKnownThoughAHelperPutsItsPrefixOn() {
+        assertSettingIsKnown("""
+                CREATE FUNCTION setting(name text) RETURNS text LANGUAGE sql AS $$SELECT current_setting('app.' || name, true)$$;
+                CREATE TABLE t (id int); CREATE POLICY p ON t USING (setting('computed') IS NULL)""");
+    }
+
+    @Test
+    @KnownBug(value = "The server is asked only for settings that literals name", failsWith = "the server's settings")
     void aSettingOfTheServerIsKnownThoughItsNameIsComputed() {
+        assertSettingIsKnown("CREATE VIEW computed AS SELECT current_setting('app' || '.' || 'computed', true)");
+    }
+
+    private void assertSettingIsKnown(String reader) {
         rig.sql("SET app.computed = ''", "ALTER SYSTEM SET app.computed = 'on'", "SELECT pg_reload_conf()");
         try {
             Eventually.until("the server has it", () -> {
                 rig.sql("RESET app.computed");
                 return rig.query("SHOW app.computed").contains("on");
             });
-            rig.sql("CREATE VIEW computed AS SELECT current_setting('app' || '.' || 'computed', true)");
+            rig.sql(reader);
             Roles.install(rig, false);
             rig.startCapture();
             Eventually.until("capture serves", () -> rig.report().serving());

@@ -6,21 +6,35 @@ import java.util.Set;
 
 /**
  * No view lists the application's settings that the server's command line gives, nor those of files that capture may not read.
- * So the server is asked for each literal in a policy, view or function that could be the name of one.
+ * So the server is asked for each literal in a policy, view or function that could be the name of one. Where a reader of
+ * settings has a prefix such as {@code 'app.'}, any literal word could be the rest.
  */
 final class NamedSettings {
-    /** Printing a stored tree would lock its tables, so its constants are read as bytes. */
+    /** Printing a stored tree would lock its tables, so its constants are read as bytes. It takes tests of the tree and of those. */
+    private static final String CONSTANTS = """
+            SELECT (SELECT string_agg(chr(code::int), '') FROM unnest(codes[5:]) code)
+            FROM trees, string_to_table(tree, ':constvalue ') rest, string_to_array(split_part(split_part(left(rest, 1000), ' ]', 1), '[ ', 2), ' ') codes
+            WHERE %s AND CASE WHEN %s THEN array_to_string(codes[5:], ' ') || ' ' ~ '^(([3-9]|1[01])[0-9] |12[012] )+$' END""";
+
+    /** The numbers are the oids of {@code current_setting}. */
     private static final String NAMES = """
             WITH trees(tree) AS (
               SELECT polqual::text FROM pg_policy UNION ALL SELECT ev_action::text FROM pg_rewrite WHERE oid >= 16384
               UNION ALL SELECT concat(prosqlbody, proargdefaults) FROM pg_proc WHERE oid >= 16384),
-            literals(name) AS (
-              SELECT (SELECT string_agg(chr(code::int), '') FROM unnest(codes[5:]) code)
-              FROM trees, string_to_table(tree, ':constvalue ') rest, string_to_array(split_part(split_part(left(rest, 1000), ' ]', 1), '[ ', 2), ' ') codes
-              WHERE strpos(tree, ' 46 ') > 0 AND CASE WHEN '46' = ANY (codes) THEN array_to_string(codes[5:], ' ') || ' ' ~ '^(([3-9]|1[01])[0-9] |12[012] )+$' END
-              UNION SELECT hit[1] FROM pg_proc, regexp_matches(prosrc, '[''$]([A-Za-z0-9_]+[.][A-Za-z0-9_.]+)(?=[''$])', 'g') hit WHERE oid >= 16384)
+            prefixes(prefix) AS MATERIALIZED (
+              SELECT DISTINCT substring(text COLLATE "C" FROM '^([A-Za-z0-9_.]+[.])(?:%%[sI])?$') FROM (%s
+                UNION SELECT hit[1] FROM pg_proc, regexp_matches(prosrc, '[''$]([A-Za-z0-9_.%%]+)(?=[''$])', 'g') hit
+                WHERE oid >= 16384 AND prosrc ~* 'current_setting') found(text)),
+            literals(name) AS (%s
+              UNION SELECT hit[1] FROM pg_proc, regexp_matches(prosrc, '[''$]([A-Za-z0-9_]+[.][A-Za-z0-9_.]+)(?=[''$])', 'g') hit WHERE oid >= 16384
+              UNION SELECT (prefix || word COLLATE "C") COLLATE "default" FROM prefixes, (%s
+                UNION SELECT hit[1] FROM pg_proc, regexp_matches(prosrc, '[''$]([A-Za-z0-9_]+)(?=[''$])', 'g') hit WHERE oid >= 16384) words(word)
+              WHERE prefix IS NOT NULL AND EXISTS (SELECT FROM prefixes WHERE prefix IS NOT NULL))
             SELECT DISTINCT lower(name COLLATE "C"), '' FROM (TABLE literals OFFSET 0) found
-            WHERE name COLLATE "C" ~* '^(?!tidewater[.])[a-z_][a-z0-9_]*([.][a-z_][a-z0-9_]*)+$'""";
+            WHERE name COLLATE "C" ~* '^(?!tidewater[.])[a-z_][a-z0-9_]*([.][a-z_][a-z0-9_]*)+$'""".formatted(
+                    CONSTANTS.formatted("tree ~ ':funcid (2077|3294) '", "'46' = ANY (codes)"),
+                    CONSTANTS.formatted("strpos(tree, ' 46 ') > 0", "'46' = ANY (codes)"),
+                    CONSTANTS.formatted("true", "true"));
 
     private final Fact literals = new PolledFact(SessionDefaults.TOPIC, NAMES);
 
