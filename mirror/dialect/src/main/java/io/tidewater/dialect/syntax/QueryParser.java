@@ -190,7 +190,8 @@ final class QueryParser {
         boolean distinct = !in().acceptKeyword("all") && in().acceptKeyword("distinct");
         List<Node> distinctOn =
                 distinct && in().acceptKeyword("on") ? in().parenthesized(parser::expression) : List.of();
-        boolean noTargets = in().peekKeyword("from") || in().peekSymbol(")") || in().atEnd();
+        boolean noTargets =
+                in().peekKeyword("from") || in().peekKeyword("where") || in().peekSymbol(")") || in().atEnd();
         List<Query.Target> targets = noTargets ? List.of() : in().commaSeparated(this::target);
         if (in().peekKeyword("into")) {
             throw in().unsupported("SELECT INTO");
