@@ -12,6 +12,4 @@
 
 **Cost.** Such a role's `pg_dump` gives the columns that it may read, where PostgreSQL's fails.
 
-**Still open.** The texts of policies, views and open generated columns are shown whole. Each belongs to an object that the role may use, and tools need them.
-
-**Expected to fail.** `SourceRolesIT.norDoesTheTextOfADefinition`.
+**Texts.** Those of policies, views, functions and generated columns still named such columns, and so did `pg_sequences`. One rule (`ShownTexts`) now shows a text only if all that it names is listed. `SourceRolesIT.norDoesTheTextOfADefinition` covers each. The cost: a user who has only a view no longer sees its definition.

@@ -10,4 +10,4 @@
 
 **Test.** `SourceRolesIT.aDumpWithoutClosedColumnsRestores`.
 
-**Still open.** An open generated column that is dumped as its expression can name a closed column as well. No fix was tried. The dump could hold its values instead.
+**Generated columns.** An open virtual one was dumped as its expression, which named a closed column. It now passes for a plain column, and the dump holds its values. Any view whose text is not shown is left out, which replaces the rule on placeholders. The same test failed for this.

@@ -136,6 +136,10 @@ record CatalogColumn(
         return columns;
     }
 
+    CatalogColumn asPlain() {
+        return new CatalogColumn(name, type, modifier, notNull, collation, null, facts);
+    }
+
     /** Numbered from 1. */
     static NavigableMap<Integer, CatalogColumn> numbered(Stream<CatalogColumn> columns) {
         NavigableMap<Integer, CatalogColumn> numbered = new TreeMap<>();

@@ -101,6 +101,7 @@ public final class CatalogRows {
     private final boolean forDump;
     private final Supplier<List<Entry>> entries = Suppliers.memoize(this::listEntries);
     private final Supplier<Map<Long, PrivilegeRows.Partial>> partial;
+    private final Supplier<ShownTexts> texts;
     private final Supplier<TypeRows> types;
     private final Supplier<Domains> domains;
     private final Supplier<ForeignKeyRows> foreignKeys;
@@ -145,13 +146,14 @@ public final class CatalogRows {
                 .toList();
         partial = Suppliers.memoize(
                 () -> rights.role().isEmpty() ? Map.of() : new PrivilegeRows(namespace, rights).partialRelations());
+        texts = Suppliers.memoize(() -> new ShownTexts(namespace, rights, tables, views, partial.get()));
         domains = Suppliers.memoize(() -> new Domains(namespace.database(), tables, views));
         types = Suppliers.memoize(() -> new TypeRows(namespace.database(), described, views, domains.get()));
         foreignKeys =
                 Suppliers.memoize(() -> new ForeignKeyRows(namespace, tables, this::showsColumns, path, keyNames));
         collations = Suppliers.memoize(() -> new CollationRows(namespace.collations(), described, views));
-        functions = Suppliers.memoize(
-                () -> new FunctionRows(forDump ? List.of() : namespace.functions(), rights, path, sourceOids()));
+        functions = Suppliers.memoize(() -> new FunctionRows(
+                forDump ? List.of() : namespace.functions(), rights, path, sourceOids(), texts.get()::shows));
     }
 
     /** At least the wanted rows of a catalog. */
@@ -243,7 +245,7 @@ public final class CatalogRows {
 
     /** @param users the mirror's, with the owner first */
     public PolicyRows policies(List<String> users) {
-        return new PolicyRows(forDump ? List.of() : tables, rights, sourceOids(), users);
+        return new PolicyRows(forDump ? List.of() : tables, rights, texts.get()::shows, users);
     }
 
     /** See {@link PartitionRows#keyDirectory}. */
@@ -271,6 +273,8 @@ public final class CatalogRows {
             case "tidewater_keywords" -> ReferenceRows.keywords(out);
             case "pg_sequences" ->
                 tables.stream()
+                        // Each is named after its column.
+                        .filter(each -> texts.get().closedOf(each.id()).isEmpty())
                         .flatMap(each -> OwnedSequence.of(namespace.database(), each).stream())
                         .forEach(sequence -> out.add().with(sequence.catalog().values()));
             case "pg_range" -> types.get().addRanges(out);
@@ -352,10 +356,16 @@ public final class CatalogRows {
     private void addViewQueries(SystemRows out) {
         ownViews.forEach(view -> out.add()
                 .with("oid", Part.TABLE.oid(view.id()))
-                .with("query", " " + view.query().sql() + ";"));
+                .with("query", texts.get().shows(view) ? " " + view.query().sql() + ";" : null));
         views.forEach(view -> out.add()
                 .with("oid", Part.TABLE.oid(view.id()))
-                .with("query", namespace.views().query(view).orElse(null)));
+                .with(
+                        "query",
+                        namespace
+                                .views()
+                                .query(view)
+                                .filter(_ -> texts.get().shows(view))
+                                .orElse(null)));
         feeds.forEach(table -> out.add().with("oid", Part.FEED.oid(table)).with("query", "/* a change feed */"));
         temporaries.stream()
                 .filter(relation -> relation.kind() == 'v')
@@ -428,7 +438,7 @@ public final class CatalogRows {
     private void addGenerations(SystemRows out) {
         long oid = FIRST_GENERATION_OID;
         for (TableSchema table : tables) {
-            for (var numbered : CatalogColumn.of(table, forDump).entrySet()) {
+            for (var numbered : columnsOf(table).entrySet()) {
                 CatalogColumn column = numbered.getValue();
                 if (column.generation() != null && isOpen(Part.TABLE.oid(table), numbered.getKey())) {
                     out.add()
@@ -441,6 +451,16 @@ public final class CatalogRows {
         }
     }
 
+    /** A column whose expression may not be shown passes for a plain one, so a dump holds its values. */
+    private NavigableMap<Integer, CatalogColumn> columnsOf(TableSchema table) {
+        NavigableMap<Integer, CatalogColumn> columns = CatalogColumn.of(table, forDump);
+        columns.replaceAll(
+                (_, column) -> column.generation() == null || texts.get().shows(table, column.generation())
+                        ? column
+                        : column.asPlain());
+        return columns;
+    }
+
     /** These include the generated columns that are stored here, whose values a dump holds. */
     private void addDeclaredGenerations(TableSchema table, SystemRows out) {
         for (Generation generation : Generation.of(table)) {
@@ -449,7 +469,12 @@ public final class CatalogRows {
                 out.add()
                         .with("relation", Part.TABLE.oid(table))
                         .with("number", generation.id())
-                        .with("expression", generation.expression().orElse(null));
+                        .with(
+                                "expression",
+                                generation
+                                        .expression()
+                                        .filter(text -> texts.get().shows(table, text))
+                                        .orElse(null));
             }
         }
     }
@@ -515,7 +540,7 @@ public final class CatalogRows {
     }
 
     private ViewDependencies viewDependencies() {
-        return new ViewDependencies(tables, views, types.get().names(), this::isOpen);
+        return new ViewDependencies(tables, views, types.get().names(), texts.get()::shows);
     }
 
     private Set<String> schemas() {
@@ -658,7 +683,7 @@ public final class CatalogRows {
                     table.name(),
                     'r',
                     keyed,
-                    () -> CatalogColumn.of(table, forDump),
+                    () -> columnsOf(table),
                     CatalogFacts.of(table.attributes())));
             if (keyed) {
                 entries.add(new Entry(

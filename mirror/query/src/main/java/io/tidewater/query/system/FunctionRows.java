@@ -14,6 +14,7 @@ import io.tidewater.table.schema.SourceFunction;
 import io.tidewater.table.schema.SourceFunction.Argument;
 import io.tidewater.table.schema.SourceFunction.Declaration;
 import io.tidewater.table.schema.SourceFunction.Declared;
+import io.tidewater.table.schema.SourceView;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
@@ -21,6 +22,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -36,14 +38,19 @@ final class FunctionRows {
 
     private final Rights rights;
     private final SearchPath path;
-    private final Set<Long> relations;
+    private final Predicate<SourceView.Definition> isShown;
     private final ImmutableListMultimap<String, SourceFunction> listed;
 
     /** @param relations the source's oids of the tables and views that the user may know of */
-    FunctionRows(List<SourceFunction> all, Rights rights, SearchPath path, Set<Long> relations) {
+    FunctionRows(
+            List<SourceFunction> all,
+            Rights rights,
+            SearchPath path,
+            Set<Long> relations,
+            Predicate<SourceView.Definition> isShown) {
         this.rights = rights;
         this.path = path;
-        this.relations = relations;
+        this.isShown = isShown;
         listed = Multimaps.index(
                 all.stream()
                         .filter(function -> function.declaration()
@@ -223,7 +230,7 @@ final class FunctionRows {
     }
 
     private boolean readsOnlyListed(SourceFunction.Body body) {
-        return body.definition().inputs().stream().allMatch(input -> relations.contains(input.oid()));
+        return isShown.test(body.definition());
     }
 
     private String result(SourceFunction function) {

@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -22,14 +23,13 @@ public final class PolicyRows {
     private record Listed(TableSchema table, RelationAccess.Policy policy) {}
 
     private final Rights rights;
-    private final Set<Long> relations;
+    private final Predicate<SourceView.Definition> isShown;
     private final List<String> users;
     private final List<Listed> listed = new ArrayList<>();
 
-    /** @param relations the source's oids of the tables and views that the user may know of */
-    PolicyRows(List<TableSchema> tables, Rights rights, Set<Long> relations, List<String> users) {
+    PolicyRows(List<TableSchema> tables, Rights rights, Predicate<SourceView.Definition> isShown, List<String> users) {
         this.rights = rights;
-        this.relations = relations;
+        this.isShown = isShown;
         this.users = users;
         for (TableSchema table : tables) {
             SourceView.oidOf(table)
@@ -102,8 +102,6 @@ public final class PolicyRows {
     }
 
     private Optional<String> condition(RelationAccess.Policy policy) {
-        return policy.condition()
-                .filter(condition -> condition.inputs().stream().allMatch(input -> relations.contains(input.oid())))
-                .flatMap(SourceView.Definition::query);
+        return policy.condition().filter(isShown).flatMap(SourceView.Definition::query);
     }
 }

@@ -6,20 +6,19 @@ import io.tidewater.query.system.CatalogRows.Part;
 import io.tidewater.table.schema.Column;
 import io.tidewater.table.schema.SourceView;
 import io.tidewater.table.schema.TableSchema;
-import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.BiPredicate;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /** Describes what one user's views depend on. By that pg_dump orders them, and leaves out those that it could not restore. */
 final class ViewDependencies {
     private final List<SourceView> views;
     private final Set<QualifiedName> types;
-    private final BiPredicate<Long, Integer> isOpen;
+    private final Predicate<SourceView> isShown;
     private final Map<Long, TableSchema> tables = new HashMap<>();
 
     /** Of tables and views, by their oids at the source. */
@@ -27,14 +26,14 @@ final class ViewDependencies {
 
     /**
      * @param types those of the source's own that the catalog has
-     * @param isOpen whether the user may read a column, by its relation's id in the catalog and its number
+     * @param isShown whether the user may see a view's text
      */
     ViewDependencies(
             List<TableSchema> readable,
             List<SourceView> views,
             Set<QualifiedName> types,
-            BiPredicate<Long, Integer> isOpen) {
-        this.isOpen = isOpen;
+            Predicate<SourceView> isShown) {
+        this.isShown = isShown;
         this.views = views;
         this.types = types;
         readable.forEach(table -> SourceView.oidOf(table).ifPresent(oid -> tables.put(oid, table)));
@@ -90,7 +89,7 @@ final class ViewDependencies {
 
     private boolean isIncomplete(SourceView view) {
         return inputs(view).stream().anyMatch(this::lacksColumn)
-                || lacksPlaceholder(view)
+                || !isShown.test(view)
                 || view.definition()
                         .flatMap(SourceView.Definition::query)
                         .filter(this::lacksType)
@@ -124,21 +123,7 @@ final class ViewDependencies {
 
     private boolean lacksColumn(SourceView.Input input) {
         TableSchema table = tables.get(input.oid());
-        return table != null
-                && (!CatalogRows.hasColumns(table, usedColumns(input)) || closesAny(table.id(), usedColumns(input)));
-    }
-
-    /** A view that waits for a key is first dumped as a placeholder, which needs all its columns. */
-    private boolean lacksPlaceholder(SourceView view) {
-        return inputs(view).stream().anyMatch(input -> {
-                    TableSchema table = tables.get(input.oid());
-                    return table != null && mayGroupByKey(view, input, table);
-                })
-                && closesAny(view.id(), CatalogColumn.of(view).keySet());
-    }
-
-    private boolean closesAny(int id, Collection<Integer> columns) {
-        return columns.stream().anyMatch(number -> !isOpen.test(Part.TABLE.oid(id), number));
+        return table != null && !CatalogRows.hasColumns(table, usedColumns(input));
     }
 
     private static List<Integer> usedColumns(SourceView.Input input) {

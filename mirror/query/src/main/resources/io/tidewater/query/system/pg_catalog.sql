@@ -606,7 +606,7 @@ AND $1::oid IN (
 CREATE FUNCTION has_any_column_privilege(text, regclass, text) RETURNS bool RETURN "#own_user" ($1)
 AND has_any_column_privilege($2, $3);
 
-CREATE FUNCTION has_column_privilege(regclass, int2, text) RETURNS bool RETURN has_any_column_privilege($1, $3)
+CREATE FUNCTION "#is_open" (regclass, int2, text) RETURNS bool RETURN has_any_column_privilege($1, $3)
 AND NOT EXISTS (
   SELECT
   FROM
@@ -617,21 +617,51 @@ AND NOT EXISTS (
     AND closed
 );
 
-CREATE FUNCTION has_column_privilege(regclass, text, text) RETURNS bool RETURN has_any_column_privilege($1, $3)
-AND NOT EXISTS (
-  SELECT
-  FROM
-    pg_catalog.tidewater_partial
-  WHERE
-    relation = $1::oid
-    AND digest = md5($2)
-    AND closed
-);
+-- A closed column shows as a dropped one, and system columns do not show.
+CREATE FUNCTION has_column_privilege(regclass, int2, text) RETURNS bool RETURN CASE
+  WHEN NOT "#is_open" ($1, greatest($2, 0::int2), $3) THEN false
+  WHEN $2 BETWEEN -6 AND -1
+  OR EXISTS (
+    SELECT
+    FROM
+      pg_catalog.pg_attribute
+    WHERE
+      attrelid = $1::oid
+      AND attnum = $2
+      AND NOT attisdropped
+  ) THEN true
+END;
+
+CREATE FUNCTION has_column_privilege(regclass, text, text) RETURNS bool RETURN CASE
+  WHEN $1 IS NULL
+  OR $2 IS NULL
+  OR $3 IS NULL THEN NULL
+  WHEN $2 IN ('tableoid', 'cmax', 'xmax', 'cmin', 'xmin', 'ctid') THEN "#is_open" ($1, 0::int2, $3)
+  WHEN NOT has_any_column_privilege($1, $3)
+  OR EXISTS (
+    SELECT
+    FROM
+      pg_catalog.tidewater_partial
+    WHERE
+      relation = $1::oid
+      AND digest = md5($2)
+      AND closed
+  ) THEN false
+  WHEN EXISTS (
+    SELECT
+    FROM
+      pg_catalog.pg_attribute
+    WHERE
+      attrelid = $1::oid
+      AND attname = $2
+  ) THEN true
+  ELSE "#fail" ('42703', 'column "' || $2 || '" of this relation does not exist') = ''
+END;
 
 CREATE FUNCTION has_column_privilege(text, regclass, text, text) RETURNS bool RETURN "#own_user" ($1)
 AND has_column_privilege($2, $3, $4);
 
-CREATE FUNCTION has_table_privilege(regclass, text) RETURNS bool RETURN has_column_privilege($1, 0::int2, $2);
+CREATE FUNCTION has_table_privilege(regclass, text) RETURNS bool RETURN "#is_open" ($1, 0::int2, $2);
 
 CREATE FUNCTION has_table_privilege(text, regclass, text) RETURNS bool RETURN "#own_user" ($1)
 AND has_table_privilege($2, $3);
@@ -662,7 +692,8 @@ CREATE FUNCTION has_any_column_privilege(text, text) RETURNS bool RETURN CASE
 END;
 
 CREATE FUNCTION has_column_privilege(text, text, text) RETURNS bool RETURN CASE
-  WHEN $1 IS NOT NULL THEN coalesce(has_column_privilege("#listed" ($1), $2, $3), false)
+  WHEN $1 IS NOT NULL
+  AND $2 IS NOT NULL THEN coalesce(has_column_privilege("#listed" ($1), $2, $3), false)
 END;
 
 -- The catalog lists only the functions that the user may call.

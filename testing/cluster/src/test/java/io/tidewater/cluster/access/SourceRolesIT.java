@@ -796,10 +796,11 @@ class SourceRolesIT {
         change("""
                 CREATE ROLE teller LOGIN; CREATE SCHEMA till; GRANT USAGE ON SCHEMA till TO teller;
                 CREATE TABLE till.cards (id int PRIMARY KEY, kind text, number text); INSERT INTO till.cards VALUES (1, 'a', '12345678');
+                ALTER TABLE till.cards ADD tail text GENERATED ALWAYS AS (right(number, 2)) VIRTUAL;
                 CREATE VIEW till.masked AS SELECT id, right(number, 4) FROM till.cards;
                 CREATE VIEW till.above AS SELECT id FROM till.masked; CREATE VIEW till.kinds AS SELECT id, kind FROM till.cards;
-                CREATE VIEW till.grouped AS SELECT id, kind FROM till.cards GROUP BY id;
-                GRANT SELECT (id, kind) ON till.cards TO teller; GRANT SELECT (id) ON till.grouped TO teller;
+                CREATE VIEW till.grouped AS SELECT id, kind FROM till.cards GROUP BY id; CREATE VIEW till.part AS TABLE till.kinds;
+                GRANT SELECT (id, kind, tail) ON till.cards TO teller; GRANT SELECT (id) ON till.grouped, till.part TO teller;
                 GRANT SELECT ON till.masked, till.above, till.kinds TO teller""");
         String url = new MirrorUser(cluster, "teller", "--as-source").liveUrl();
         String script = dir.resolve("till.sql").toString();
@@ -809,21 +810,71 @@ class SourceRolesIT {
         postgres.client("psql", "-X", "-v", "ON_ERROR_STOP=1", "-f", script, copy);
         assertThat(postgres.client("psql", "-XAt", "-c", "TABLE till.kinds", copy))
                 .isEqualToIgnoringNewLines("1|a");
+        assertThat(postgres.client("psql", "-XAt", "-c", "TABLE till.cards", copy))
+                .isEqualToIgnoringNewLines("1|a|78");
     }
 
     @Test
-    @KnownBug(value = "The texts of definitions are shown whole", failsWith = "the texts of definitions")
     void norDoesTheTextOfADefinition() throws SQLException {
         change("""
-                CREATE ROLE skimmer LOGIN;
-                CREATE TABLE awards (id int PRIMARY KEY, bonus int, is_large bool GENERATED ALWAYS AS (bonus > 9) STORED);
-                CREATE POLICY p ON awards USING (bonus > 0); CREATE VIEW awarded AS SELECT id FROM awards WHERE bonus > 0;
-                GRANT SELECT (id, is_large) ON awards TO skimmer; GRANT SELECT ON awarded TO skimmer""");
-        try (Connection mirror = new MirrorUser(cluster, "skimmer", "--as-source").connect("live")) {
-            assertThat(rows(mirror, """
-                    SELECT qual FROM pg_policies WHERE tablename = 'awards'
-                    UNION ALL SELECT definition FROM pg_views WHERE viewname = 'awarded'
-                    UNION ALL SELECT pg_get_expr(adbin, adrelid) FROM pg_attrdef WHERE adrelid = 'awards'::regclass""")).as("the texts of definitions").noneMatch(text -> text.contains("bonus"));
+                CREATE ROLE skimmer LOGIN; CREATE TABLE perks (bonus int);
+                CREATE TABLE awards (id int PRIMARY KEY, bonus serial, is_large bool GENERATED ALWAYS AS (bonus > 9) STORED,
+                  twice int GENERATED ALWAYS AS (id * 2) STORED);
+                ALTER TABLE awards ENABLE ROW LEVEL SECURITY;
+                CREATE POLICY p ON awards USING (bonus > 0); CREATE POLICY q ON awards USING (id > 0);
+                CREATE VIEW awarded AS SELECT id FROM awards WHERE bonus > 0; CREATE VIEW awarded_ids AS SELECT id FROM awards;
+                CREATE VIEW awarded_perks AS SELECT count(bonus) FROM perks; CREATE VIEW awarded_part AS SELECT 1 AS id, 2 AS bonus;
+                CREATE FUNCTION awarded() RETURNS bigint LANGUAGE sql SECURITY DEFINER RETURN (SELECT sum(bonus) FROM awards);
+                GRANT SELECT (id, is_large, twice) ON awards TO skimmer; GRANT SELECT (id) ON awarded_part TO skimmer;
+                GRANT SELECT ON awarded, awarded_ids, awarded_perks TO skimmer""");
+        String texts = """
+                SELECT * FROM (SELECT qual FROM pg_policies WHERE tablename = 'awards'
+                UNION ALL SELECT definition FROM pg_views WHERE viewname LIKE 'awarded%'
+                UNION ALL SELECT pg_get_expr(adbin, adrelid) FROM pg_attrdef WHERE adrelid = 'awards'::regclass
+                UNION ALL SELECT generation_expression FROM information_schema.columns WHERE table_name = 'awards'
+                UNION ALL SELECT sequencename FROM pg_sequences WHERE sequencename LIKE 'awards%'
+                UNION ALL SELECT pg_get_function_sqlbody(oid) FROM pg_proc WHERE proname = 'awarded') texts
+                WHERE qual IS NOT NULL""";
+        try (Connection owner = cluster.mirror("live");
+                Connection mirror = new MirrorUser(cluster, "skimmer", "--as-source").connect("live")) {
+            update(owner, "CREATE VIEW awarded_here AS SELECT id FROM awards WHERE bonus > 0");
+            cluster.run("user grant skimmer awarded_here").succeeded();
+            Eventually.until(
+                    "the view is granted",
+                    () -> outcome(mirror, "SELECT count(*) FROM pg_views WHERE viewname = 'awarded_here'")
+                            .equals("[1]"));
+            Eventually.until(
+                    "the owner sees every text",
+                    () -> outcome(owner, "SELECT count(*) FROM (%s) found WHERE qual ~ 'bonus'".formatted(texts))
+                            .equals("[9]"));
+
+            assertThat(rows(mirror, texts))
+                    .as("the texts of definitions")
+                    .hasSize(4)
+                    .noneMatch(text -> text.contains("bonus"));
+        }
+    }
+
+    @Test
+    void aMissingColumnHasNoPrivilege() throws SQLException {
+        change("CREATE TABLE gaps (gone int, id int); ALTER TABLE gaps DROP gone");
+        try (Connection mirror = cluster.mirror("live")) {
+            for (String column :
+                    List.of("'id'", "'gone'", "'ctid'", "NULL::text", "1::int2", "2::int2", "9::int2", "(-1)::int2")) {
+                String sql = "SELECT has_column_privilege('gaps', %s, 'SELECT')".formatted(column);
+                assertThat(outcome(mirror, sql)).as(sql).isEqualTo(outcome(admin, sql));
+            }
+        }
+    }
+
+    @Test
+    void aPolicyMayHaveASubqueryWithoutColumnsOrTables() throws SQLException {
+        change("""
+                CREATE ROLE terse LOGIN; CREATE TABLE slips AS VALUES ('terse'), ('other'); GRANT SELECT ON slips TO terse;
+                ALTER TABLE slips ENABLE ROW LEVEL SECURITY;
+                CREATE POLICY p ON slips USING (EXISTS (SELECT WHERE column1 = current_user))""");
+        try (Connection mirror = new MirrorUser(cluster, "terse", "--as-source").connect("live")) {
+            assertThat(rows(mirror, "TABLE slips")).containsExactly("terse");
         }
     }
 
