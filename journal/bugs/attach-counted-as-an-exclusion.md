@@ -10,4 +10,4 @@
 
 **Test.** `LastingExclusionsTest.anAttachCountsAsAnExclusionOnlyIfItWithholdsAColumn`.
 
-**Still open.** A table that is made unlogged still counts, since its notice does not say why it left. No fix was tried.
+**Unlogged tables** counted too. The notice now says that a table left for that reason. `LastingExclusionsTest.makingATableUnloggedIsNoExclusion` failed before.

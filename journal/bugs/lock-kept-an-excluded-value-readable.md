@@ -12,6 +12,6 @@
 
 **Cost.** Until its new description has come, `SELECT *` of such a table gets `42501`.
 
-**Still open.** The values reach the bucket until the lock is free, and `up` waits as long. Ending the holder's session is not Tidewater's to do.
+**The bucket.** The values still reached it until the lock was free. Once capture's descriptions wait for a lock, it now works out each table's description without what that list names (`LateExclusions.foreseen`). Copying those tables again would have been shorter, but any role's lock would then cost a copy. `up` still waits.
 
-**Expected to fail.** `LastingExclusionsTest.aLockKeepsNoNewlyExcludedValueFlowingToTheBucket`. A lock on another table is enough.
+`LastingExclusionsTest.aLockKeepsNoNewlyExcludedValueFlowingToTheBucket` and `norDoesAnOpenMigration` failed before.

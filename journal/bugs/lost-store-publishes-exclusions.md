@@ -10,8 +10,8 @@
 
 **Test.** `MistypedSettingsTest.whatWasExcludedAndRenamedStaysOutOfANewStore` has both ways, and fails without the fix.
 
-**Left.** If both records are destroyed and the old name is in use again, nothing tells this from a new mirror. The fix has no cost.
+**Left.** If both records and capture's folder are destroyed, and the old name is in use again, nothing tells this from a new mirror. The fix has no cost.
 
 **Tried to break it.** On 15 and 18, a mirror made by 0.3.0 had its excluded column and table renamed, and its bucket emptied. The column was renamed once more, and the slot dropped as the error says. Nothing excluded appeared.
 
-**Expected to fail.** `LastingExclusionsTest.aRenamedColumnOutlastsTheLossOfBothRecords`.
+**Both records lost.** Capture now saves the record in its folder at each resume, in the form that `postgres uninstall` uses, and gives it back beside a new store. `LastingExclusionsTest.aRenamedColumnOutlastsTheLossOfBothRecords` failed before.

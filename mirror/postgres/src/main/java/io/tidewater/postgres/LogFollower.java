@@ -310,6 +310,11 @@ final class LogFollower implements AutoCloseable {
                 message.readLong(); // The time, which the commit repeats.
                 transaction = message.readInt();
                 changes.begin(transaction, startOfCommit, stage == Stage.REPLAYING);
+                if (!hints.followsChoice
+                        && stage == Stage.FOLLOWING
+                        && housekeeper.lockWait().isPresent()) {
+                    ddl.excludeAhead();
+                }
             }
             case 'C' -> commit(Commit.read(message));
             case 'c' -> commitStreamed(message.readInt(), Commit.read(message));

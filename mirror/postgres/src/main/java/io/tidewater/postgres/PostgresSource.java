@@ -30,6 +30,7 @@ import io.tidewater.postgres.install.ChoiceHistory;
 import io.tidewater.postgres.install.Exclusions;
 import io.tidewater.postgres.install.IncludedTables;
 import io.tidewater.postgres.install.Installation;
+import io.tidewater.postgres.install.PartingRecord;
 import io.tidewater.postgres.install.RecordedChoice;
 import io.tidewater.postgres.install.StaleSettings;
 import io.tidewater.postgres.install.TestedVersions;
@@ -234,7 +235,12 @@ final class PostgresSource implements ChangeSource, AutoCloseable {
         if (!sameDatabase) {
             Exclusions.refuseUnwatchedMove(link, context.config(), catalog);
         }
+        var spare = new PartingRecord(context.self().dataDir());
+        if (cursor.isEmpty() && Exclusions.areSet(context.config())) {
+            spare.giveBack(link, context.config());
+        }
         Exclusions.recall(link, context.config(), catalog, sameDatabase);
+        spare.renew(link, context.config());
         boolean sameHistory = cursor.filter(
                         it -> it.identity().equals(identity) && Bookmark.of(it).isFrom(server))
                 .isPresent();

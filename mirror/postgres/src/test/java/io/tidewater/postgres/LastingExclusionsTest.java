@@ -20,10 +20,11 @@ import io.tidewater.postgres.install.Exclusions;
 import io.tidewater.postgres.install.Installation;
 import io.tidewater.postgres.install.Readiness;
 import io.tidewater.postgres.schema.MirrorCatalog;
+import io.tidewater.scan.snapshot.Snapshot;
 import io.tidewater.table.schema.Attributes;
 import io.tidewater.table.schema.ChoiceMarks;
+import io.tidewater.table.schema.TableSchema;
 import io.tidewater.testkit.Eventually;
-import io.tidewater.testkit.KnownBug;
 import io.tidewater.testkit.Slow;
 import io.tidewater.testkit.TestNodes;
 import java.io.IOException;
@@ -117,7 +118,6 @@ class LastingExclusionsTest extends OnEachVersion {
     }
 
     @Test
-    @KnownBug(value = "A table that is made unlogged counts as newly excluded", failsWith = "counts as excluded")
     void makingATableUnloggedIsNoExclusion() {
         rig.sql("CREATE TABLE cards (id int PRIMARY KEY, pin int); CREATE TABLE scratch (id int PRIMARY KEY)");
         rig.set("source.exclude_columns", "cards.pin");
@@ -211,7 +211,6 @@ class LastingExclusionsTest extends OnEachVersion {
     }
 
     @Test
-    @KnownBug(value = "Only the bucket and the installation remember a rename", failsWith = "the mirrored values")
     void aRenamedColumnOutlastsTheLossOfBothRecords() {
         rig.sql("CREATE TABLE users AS SELECT 1 AS id, 'hidden' AS password");
         rig.set("source.exclude_columns", "users.password");
@@ -424,7 +423,6 @@ class LastingExclusionsTest extends OnEachVersion {
     }
 
     @Test
-    @KnownBug(value = "A new exclusion waits for locks on tables", failsWith = "the stored values")
     void aLockKeepsNoNewlyExcludedValueFlowingToTheBucket() throws IOException, SQLException {
         rig.sql("CREATE TABLE unrelated (id int); CREATE TABLE users (id int PRIMARY KEY, ssn text)");
         rig.start();
@@ -442,6 +440,59 @@ class LastingExclusionsTest extends OnEachVersion {
 
             assertThat(rig.contents().toString()).as("the stored values").doesNotContain("hidden");
         }
+    }
+
+    @Test
+    void norDoesAnOpenMigration() throws IOException, SQLException {
+        rig.sql("""
+                CREATE TABLE unrelated (id int); CREATE TABLE users (id int PRIMARY KEY, ssn text, name text);
+                CREATE TABLE keys (key text); CREATE TABLE logins (ssn text PRIMARY KEY, n int)""");
+        rig.start();
+        int users = MirrorRig.table(rig.settled(), "users").id();
+        rig.stopCapture();
+        rig.set("source.exclude_columns", "ssn");
+        rig.set("source.exclude_tables", "keys");
+        try (Connection other = rig.connect()) {
+            other.createStatement().execute("BEGIN; ALTER TABLE unrelated ADD n int");
+            rig.startCapture();
+            rig.awaitProblem("Waiting for a lock");
+
+            rig.sql("""
+                    INSERT INTO users VALUES (1, 'hidden', 'ann'); INSERT INTO keys VALUES ('hidden');
+                    INSERT INTO logins VALUES ('hidden', 1)""");
+            rig.caughtUp();
+
+            Snapshot mirror = rig.published();
+            assertThat(mirror.tables()).noneMatch(table -> table.name().equals("keys"));
+            assertThat(mirror.tables())
+                    .flatMap(TableSchema::columns)
+                    .noneMatch(it -> it.name().equals("ssn"));
+            assertThat(MirrorRig.rows(mirror, MirrorRig.table(mirror, "users"))).containsExactly("1|ann");
+        }
+
+        assertThat(rig.contents()).isEqualTo(Map.of("unrelated", List.of(), "users", List.of("1|ann"), "logins", ID));
+        assertThat(MirrorRig.table(rig.settled(), "users").id()).isEqualTo(users);
+    }
+
+    @Test
+    void aRowOfATableBringsNoExcludedValueIntoAnother() throws IOException {
+        rig.sql("""
+                CREATE TABLE users AS SELECT 1 AS id, 'hidden' AS ssn; CREATE TABLE keys AS SELECT 'hidden' AS key;
+                CREATE TABLE spots AS SELECT 7 AS x; CREATE DOMAIN crowd AS users[]; CREATE TYPE event AS (who crowd);
+                CREATE TABLE audit AS SELECT 1 AS id, u AS old, ROW(ARRAY[u])::event AS event, k AS ring, s AS spot
+                FROM users u, keys k, spots s""");
+        rig.set("source.exclude_columns", "users.ssn");
+        rig.set("source.exclude_tables", "keys");
+        rig.allowEverythingNew();
+        rig.start();
+        rig.sql("CREATE TABLE later AS SELECT 1 AS id, u FROM users u");
+
+        assertThat(rig.contents()).containsEntry("audit", List.of("1|(7)")).containsEntry("later", ID);
+
+        rig.stopCapture();
+        rig.set("source.allow_columns", "audit.old");
+        rig.startCapture();
+        assertThat(contentsOnceServing()).containsEntry("audit", List.of("1|(1,hidden)|(7)"));
     }
 
     @Test

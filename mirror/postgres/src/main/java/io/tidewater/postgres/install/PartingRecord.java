@@ -13,17 +13,22 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Carries the record of {@link Exclusions} from an uninstall to the next install. The mirror's own lacks what was
  * withheld while capture was down or behind. It is a file, since uninstalling must work without the store.
+ * Capture keeps one in its own folder too, in case the bucket and the installation are lost together.
  */
 public final class PartingRecord {
     private record Content(String database, ObjectNode record) {}
 
+    private static final Logger LOG = LoggerFactory.getLogger(PartingRecord.class);
+
     private final Path file;
 
-    /** @param folder the cluster's */
+    /** @param folder the cluster's, or a capture node's */
     public PartingRecord(Path folder) {
         this.file = folder.resolve("withheld.json");
     }
@@ -67,17 +72,45 @@ public final class PartingRecord {
             return;
         }
         try {
-            Content saved = Json.parse(Files.readAllBytes(file), Content.class);
-            boolean sameDatabase = saved.database().equals(Installation.databaseIdentity(link));
-            Installation.install(link, config, () -> {}, () -> {
-                if (!sameDatabase) {
-                    Exclusions.refuseUnwatchedMove(link, config, saved.record());
-                }
-                Exclusions.recall(link, saved.record().deepCopy().without("choice"), sameDatabase);
-            });
+            Installation.install(link, config, () -> {}, () -> giveBack(link, config));
             Files.delete(file);
         } catch (IOException e) {
-            throw new UserError("Cannot take up %s, which says what was withheld: %s".formatted(file, e), e);
+            throw unusable(e);
         }
+    }
+
+    /** Gives the database what the file has, if there is one. */
+    public void giveBack(SourceConnection link, ClusterConfig config) {
+        if (!exists()) {
+            return;
+        }
+        try {
+            Content saved = Json.parse(Files.readAllBytes(file), Content.class);
+            boolean sameDatabase = saved.database().equals(Installation.databaseIdentity(link));
+            if (!sameDatabase) {
+                Exclusions.refuseUnwatchedMove(link, config, saved.record());
+            }
+            Exclusions.recall(link, saved.record().deepCopy().without("choice"), sameDatabase);
+        } catch (IOException e) {
+            throw unusable(e);
+        }
+    }
+
+    /** Brings a node's spare copy up to date. Capture goes on without it. */
+    public void renew(SourceConnection link, ClusterConfig config) {
+        try {
+            if (Exclusions.areSet(config)) {
+                Files.createDirectories(file.getParent());
+                save(link);
+            } else {
+                Files.deleteIfExists(file);
+            }
+        } catch (IOException | UserError e) {
+            LOG.warn("This node has no present copy of the record of what is withheld: {}", e.toString());
+        }
+    }
+
+    private UserError unusable(IOException cause) {
+        return new UserError("Cannot take up %s, which says what was withheld: %s".formatted(file, cause), cause);
     }
 }

@@ -185,6 +185,11 @@ public final class InPlaceDdl {
         known(notice).ifPresent(table -> lateExclusions.check(Optional.ofNullable(before), table));
     }
 
+    /** Takes what a new choice leaves out from the tables whose descriptions wait for a lock. It comes first in a transaction. */
+    public void excludeAhead() {
+        lateExclusions.foreseen().forEach(this::apply);
+    }
+
     private static boolean mayRegainKey(SourceTable before, SourceTable now) {
         return !before.key().isEmpty()
                 && now.key().isEmpty()

@@ -5,9 +5,16 @@ import com.google.common.primitives.Ints;
 import io.tidewater.postgres.connection.SourceConnection;
 import io.tidewater.postgres.install.Exclusions;
 import io.tidewater.table.schema.Attributes;
+import io.tidewater.table.schema.ChoiceMarks;
+import io.tidewater.table.schema.ExcludedColumn;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.function.IntPredicate;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * A backlog's descriptions were written under the settings of their time. This keeps them from bringing into the mirror
@@ -17,11 +24,54 @@ public final class LateExclusions {
     private final MirrorCatalog catalog;
     private final Supplier<SourceConnection> link;
     private final Supplier<Attributes> choice;
+    private long foreseenAt = -1;
 
     public LateExclusions(MirrorCatalog catalog, Supplier<SourceConnection> link) {
         this.catalog = catalog;
         this.link = link;
         this.choice = Suppliers.memoize(() -> Exclusions.lastChoice(link.get()));
+    }
+
+    /** The tables that still have something which a new choice leaves out, described without it. */
+    List<Notice.Described> foreseen() {
+        Attributes database = catalog.database();
+        if (!ChoiceMarks.isAhead(database) || catalog.revision() == foreseenAt) {
+            return List.of();
+        }
+        foreseenAt = catalog.revision();
+        return catalog.tables().stream()
+                .map(MirroredTable::source)
+                .flatMap(table ->
+                        without(table, number -> ChoiceMarks.excludesAhead(database, table.oid(), number)).stream())
+                .toList();
+    }
+
+    /** @param isLeftOut takes a column's number, or 0 for the table */
+    private static Optional<Notice.Described> without(SourceTable table, IntPredicate isLeftOut) {
+        if (isLeftOut.test(0)) {
+            return Optional.of(described(table, Optional.empty()));
+        }
+        Map<Boolean, List<SourceColumn>> byLeftOut =
+                table.columns().stream().collect(Collectors.partitioningBy(column -> isLeftOut.test(column.number())));
+        List<SourceColumn> gone = byLeftOut.getOrDefault(true, List.of());
+        if (gone.isEmpty()) {
+            return Optional.empty();
+        }
+        List<ExcludedColumn> excluded = Stream.concat(
+                        ExcludedColumn.of(table.attributes()).stream(),
+                        gone.stream().map(column -> new ExcludedColumn(column.number(), column.name())))
+                .toList();
+        SourceTable rest = table.with(
+                table.namespace(),
+                byLeftOut.getOrDefault(false, List.of()),
+                table.spellings(),
+                ExcludedColumn.listedIn(table.attributes(), excluded));
+        return Optional.of(described(
+                table, Optional.of(table.key().stream().anyMatch(isLeftOut::test) ? rest.withKey(List.of()) : rest)));
+    }
+
+    private static Notice.Described described(SourceTable table, Optional<SourceTable> now) {
+        return new Notice.Described(table.oid(), now, Map.of(), Set.of(), Set.of(), Map.of());
     }
 
     /** Comes after a table has got a description, and before any row under that. */

@@ -456,7 +456,8 @@ public final class MirrorCatalog {
     Optional<SchemaPlan.Keep> describe(Notice.Described notice, Set<Long> moved, Set<String> recomputed) {
         MirroredTable known = byOid.get(notice.oid());
         SourceTable now = notice.table().orElse(null);
-        if (known != null && (now == null ? !goesOnAsPartition(known) : withholdsColumnOf(known, now))) {
+        if (known != null
+                && (now == null ? !notice.unlogged() && !goesOnAsPartition(known) : withholdsColumnOf(known, now))) {
             noteWithdrawal();
         }
         if (now == null) {

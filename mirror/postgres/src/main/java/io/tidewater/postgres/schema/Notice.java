@@ -46,6 +46,7 @@ public sealed interface Notice {
      * @param files see {@link LeafFiles}; none up to version 0.3.0
      * @param origin absent up to version 0.3.0
      * @param zones by column name, the time zone by which the DDL has cast it, where that is known
+     * @param unlogged whether it is left out for that, and for no exclusion
      */
     @JsonIgnoreProperties({"rewritten_earlier", "rebuilt"})
     record Described(
@@ -56,7 +57,8 @@ public sealed interface Notice {
             Set<Long> locked,
             Map<Long, Long> files,
             Optional<Origin> origin,
-            Map<String, String> zones)
+            Map<String, String> zones,
+            boolean unlogged)
             implements Notice {
         public Described {
             zones = Objects.requireNonNullElse(zones, Map.of());
@@ -72,7 +74,7 @@ public sealed interface Notice {
                 Set<Long> emptyLeaves,
                 Set<Long> locked,
                 Map<Long, Long> files) {
-            this(oid, table, defaults, emptyLeaves, locked, files, Optional.empty(), Map.of());
+            this(oid, table, defaults, emptyLeaves, locked, files, Optional.empty(), Map.of(), false);
         }
 
         @Nullable
@@ -92,7 +94,8 @@ public sealed interface Notice {
         }
 
         public Described of(SourceTable other) {
-            return new Described(oid, Optional.of(other), defaults, emptyLeaves, locked, files, origin, zones);
+            return new Described(
+                    oid, Optional.of(other), defaults, emptyLeaves, locked, files, origin, zones, unlogged);
         }
     }
 

@@ -66,7 +66,8 @@ final class Overlaps {
                 notice.locked(),
                 notice.files(),
                 notice.origin(),
-                notice.zones());
+                notice.zones(),
+                notice.unlogged());
     }
 
     /** Dropping or detaching a partition locks only its own parent. Whoever adds one has locked it. */

@@ -93,6 +93,7 @@ BEGIN
   SELECT @mirror@.describe(root), @mirror@.origin(root) INTO shape, origin;
   leaves := ARRAY(SELECT json_array_elements_text(shape -> 'leaves')::oid);
   RETURN json_build_object('kind', 'described', 'oid', root::bigint, 'table', shape, 'origin', origin,
+    'unlogged', CASE WHEN shape IS NULL THEN starts_with(@mirror@.obstacle(root), 'unlogged') END IS TRUE,
     'defaults', (SELECT coalesce(json_object_agg(attname, array_to_string(attmissingval, '')), '{}')
       FROM pg_attribute WHERE attrelid = leaves[1] AND atthasmissing AND NOT attisdropped),
     'files', @mirror@.files(leaves),

@@ -184,7 +184,23 @@ BEGIN
     WHERE @mirror@.settings() -> 'excluded_columns' ? pattern AND name IS NOT NULL GROUP BY pattern) grouped(pattern, names));
 END $$;
 
--- Each column of a table or partition, with the exclusions that have ever named it, a column that it is generated from,
+-- The exclusions that have named a table whose rows a type is or holds, or a column of that table.
+CREATE OR REPLACE FUNCTION @mirror@.excluded_within (declared oid) RETURNS text[] LANGUAGE plpgsql STABLE AS $$
+DECLARE t record;
+BEGIN
+  IF declared < 16384 THEN RETURN '{}'; END IF;
+  SELECT typrelid, typelem, typbasetype, (SELECT max(relkind::text) FROM pg_class c WHERE c.oid = typrelid) AS kind INTO t FROM pg_type WHERE oid = declared;
+  IF t.kind IN ('r', 'p', 'm') THEN
+    RETURN array_remove(@mirror@.excluded_by(t.typrelid) || ARRAY(
+      SELECT unnest((hidden).patterns) FROM @mirror@.hidden_columns(t.typrelid) WHERE NOT allowed), '');
+  END IF;
+  RETURN ARRAY(SELECT unnest(@mirror@.excluded_within(part)) FROM (
+    SELECT t.typelem UNION ALL SELECT t.typbasetype
+    UNION ALL SELECT atttypid FROM pg_attribute WHERE attrelid = t.typrelid AND attnum > 0
+    UNION ALL SELECT rngsubtype FROM pg_range WHERE declared IN (rngtypid, rngmultitypid)) parts(part) WHERE part >= 16384);
+END $$;
+
+-- Each column of a table or partition, with the exclusions that have ever named it, a part of its type, a column that it is generated from,
 -- or a column of its name before it was allowed. A table's first columns come with it. A later one has its own allowances.
 -- Until a partition is recorded it takes after its root, unless it is judged alone.
 CREATE OR REPLACE FUNCTION @mirror@.judge_columns (relation oid, alone boolean) RETURNS TABLE (
@@ -221,6 +237,7 @@ BEGIN RETURN QUERY
       naming || ARRAY(SELECT p FROM unnest(note.hidden) h, unnest(h.patterns) p
         WHERE (h.name = attname OR h.number = attnum) AND (p = '' OR p IN (SELECT key FROM patterns)))
       || CASE WHEN attnum = ANY (unwitnessed) THEN ARRAY[''] END
+      || CASE WHEN atttypid >= 16384 THEN @mirror@.excluded_within(atttypid) END
       || CASE WHEN is_mirrored IS NOT NULL THEN CASE WHEN NOT is_mirrored THEN inherited END
         WHEN NOT recorded OR is_later AND coalesce(entry -> 'later' -> attnum::text, '[]') = '[]'
         THEN ARRAY(SELECT key FROM patterns WHERE attname ~ own_name OR (SELECT @mirror@.hidden_names()) -> key ? attname) END AS denials,
