@@ -12,6 +12,6 @@
 
 **Cost.** Until its new description has come, `SELECT *` of such a table gets `42501`.
 
-**The bucket.** The values still reached it until the lock was free. Once capture's descriptions wait for a lock, it now works out each table's description without what that list names (`LateExclusions.foreseen`). Copying those tables again would have been shorter, but any role's lock would then cost a copy. `up` still waits.
+**The bucket.** The values still reached it until the lock was free. Once capture's descriptions wait for a lock, it now works out each table's description without what that list names (`LateExclusions.foresee`). An excluded table is closed instead: dropping it, the first try, let its name pass to a namesake. Copying those tables again would have been shorter, but any role's lock would then cost a copy. `up` still waits.
 
 `LastingExclusionsTest.aLockKeepsNoNewlyExcludedValueFlowingToTheBucket` and `norDoesAnOpenMigration` failed before.

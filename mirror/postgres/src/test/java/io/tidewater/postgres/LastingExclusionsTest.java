@@ -463,7 +463,11 @@ class LastingExclusionsTest extends OnEachVersion {
             rig.caughtUp();
 
             Snapshot mirror = rig.published();
-            assertThat(mirror.tables()).noneMatch(table -> table.name().equals("keys"));
+            Snapshot partial = rig.reader().withPartialCopiesAt(mirror.position());
+            for (String closed : List.of("keys", "logins")) {
+                assertThat(MirrorRig.rows(partial, MirrorRig.table(partial, closed)))
+                        .isEmpty();
+            }
             assertThat(mirror.tables())
                     .flatMap(TableSchema::columns)
                     .noneMatch(it -> it.name().equals("ssn"));

@@ -187,7 +187,7 @@ public final class InPlaceDdl {
 
     /** Takes what a new choice leaves out from the tables whose descriptions wait for a lock. It comes first in a transaction. */
     public void excludeAhead() {
-        lateExclusions.foreseen().forEach(this::apply);
+        lateExclusions.foresee(this::apply);
     }
 
     private static boolean mayRegainKey(SourceTable before, SourceTable now) {

@@ -7,10 +7,12 @@ import io.tidewater.postgres.install.Exclusions;
 import io.tidewater.table.schema.Attributes;
 import io.tidewater.table.schema.ChoiceMarks;
 import io.tidewater.table.schema.ExcludedColumn;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -24,6 +26,7 @@ public final class LateExclusions {
     private final MirrorCatalog catalog;
     private final Supplier<SourceConnection> link;
     private final Supplier<Attributes> choice;
+    private final Set<Long> stopped = new HashSet<>();
     private long foreseenAt = -1;
 
     public LateExclusions(MirrorCatalog catalog, Supplier<SourceConnection> link) {
@@ -32,25 +35,33 @@ public final class LateExclusions {
         this.choice = Suppliers.memoize(() -> Exclusions.lastChoice(link.get()));
     }
 
-    /** The tables that still have something which a new choice leaves out, described without it. */
-    List<Notice.Described> foreseen() {
+    /**
+     * Stops the flow of what a new choice leaves out, ahead of the descriptions that say so. A table awaits a copy that never
+     * begins, since only its own notice keeps its name from passing to a namesake.
+     *
+     * @param describe gets each table that loses only columns, without those
+     */
+    void foresee(Consumer<Notice.Described> describe) {
         Attributes database = catalog.database();
         if (!ChoiceMarks.isAhead(database) || catalog.revision() == foreseenAt) {
-            return List.of();
+            return;
+        }
+        for (MirroredTable table : catalog.tables()) {
+            long oid = table.source().oid();
+            if (!ChoiceMarks.excludesAhead(database, oid, 0)) {
+                without(table.source(), number -> ChoiceMarks.excludesAhead(database, oid, number))
+                        .map(rest ->
+                                new Notice.Described(oid, Optional.of(rest), Map.of(), Set.of(), Set.of(), Map.of()))
+                        .ifPresent(describe);
+            } else if (stopped.add(oid)) {
+                catalog.copyAgain(table, "it has been excluded");
+            }
         }
         foreseenAt = catalog.revision();
-        return catalog.tables().stream()
-                .map(MirroredTable::source)
-                .flatMap(table ->
-                        without(table, number -> ChoiceMarks.excludesAhead(database, table.oid(), number)).stream())
-                .toList();
     }
 
-    /** @param isLeftOut takes a column's number, or 0 for the table */
-    private static Optional<Notice.Described> without(SourceTable table, IntPredicate isLeftOut) {
-        if (isLeftOut.test(0)) {
-            return Optional.of(described(table, Optional.empty()));
-        }
+    /** Empty if none of its columns' numbers is left out. */
+    private static Optional<SourceTable> without(SourceTable table, IntPredicate isLeftOut) {
         Map<Boolean, List<SourceColumn>> byLeftOut =
                 table.columns().stream().collect(Collectors.partitioningBy(column -> isLeftOut.test(column.number())));
         List<SourceColumn> gone = byLeftOut.getOrDefault(true, List.of());
@@ -66,12 +77,7 @@ public final class LateExclusions {
                 byLeftOut.getOrDefault(false, List.of()),
                 table.spellings(),
                 ExcludedColumn.listedIn(table.attributes(), excluded));
-        return Optional.of(described(
-                table, Optional.of(table.key().stream().anyMatch(isLeftOut::test) ? rest.withKey(List.of()) : rest)));
-    }
-
-    private static Notice.Described described(SourceTable table, Optional<SourceTable> now) {
-        return new Notice.Described(table.oid(), now, Map.of(), Set.of(), Set.of(), Map.of());
+        return Optional.of(table.key().stream().anyMatch(isLeftOut::test) ? rest.withKey(List.of()) : rest);
     }
 
     /** Comes after a table has got a description, and before any row under that. */
