@@ -10,8 +10,8 @@
 
 **Test.** `PolicyHelpersIT.aHelperThatIsNeverCalledMissesNoSetting`.
 
-**Still open.** A first test that reads rows, also in a plain query's `CASE`. Raising the error from a `CASE` for each row, as PL/pgSQL's steps do, would hide the tenant's filter from the scans.
+**Still open.** A first test that reads rows. [A plain query's `CASE`](case-did-not-guard-a-setting.md) was mended later. Raising the error from a `CASE` for each row, as PL/pgSQL's steps do, would hide the tenant's filter from the scans.
 
 **The drawn helpers' seed 504** exceeds that test's cap on refusals, but not by this. Seven of its 25 bodies catch errors that depend on rows, which the manual lists as refused. All its other readings are right.
 
-**Expected to fail.** `PolicyHelpersIT.norDoesOneBehindATestThatReadsRows` and `aMissingSettingThatNoRowAsksForRaisesNothing`.
+**Expected to fail.** `PolicyHelpersIT.norDoesOneBehindATestThatReadsRows`.

@@ -509,6 +509,9 @@ final class ExpressionAnalyzer {
             decided |= holds.equals(Core.TRUE);
         }
         results.add(analysis.part(decided, () -> analyze(choice.otherwise())));
+        if (!analysis.bodies.isInside() && !analysis.policies.areOpen()) {
+            BranchErrors.defer(functions, conditions, results);
+        }
         Expr chosen = Choices.when(functions, conditions, results);
         refuseSets(chosen, "CASE");
         return chosen;

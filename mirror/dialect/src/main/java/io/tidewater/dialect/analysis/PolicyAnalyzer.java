@@ -52,11 +52,14 @@ final class PolicyAnalyzer {
         return haveReadTables;
     }
 
-    void noteSettingRead(Expr.Hosted call) {
-        boolean mayBeMissing = call.arguments().size() > 1
-                && call.arguments().get(1).constant() instanceof String given
+    static boolean mayBeMissing(Expr.Hosted settingRead) {
+        return settingRead.arguments().size() > 1
+                && settingRead.arguments().get(1).constant() instanceof String given
                 && given.startsWith("t");
-        if (areOpen() && analysis.bodies.isInside() && !mayBeMissing) {
+    }
+
+    void noteSettingRead(Expr.Hosted call) {
+        if (areOpen() && analysis.bodies.isInside() && !mayBeMissing(call)) {
             settingsOfHelpers.add(call);
         }
     }

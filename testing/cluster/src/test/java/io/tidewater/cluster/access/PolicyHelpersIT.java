@@ -267,7 +267,6 @@ class PolicyHelpersIT {
     }
 
     @Test
-    @KnownBug(value = "A setting is read before any row", failsWith = "app.unset")
     void aMissingSettingThatNoRowAsksForRaisesNothing() throws SQLException {
         assertThat(
                         rows(

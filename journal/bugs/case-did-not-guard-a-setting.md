@@ -1,0 +1,13 @@
+# A CASE did not keep a setting or a definer's argument from failing
+
+**Found by** an independent tester (a model), on row security and functions.
+
+**How it showed.** `CASE WHEN n > 5 THEN current_setting('app.unset') END` got `42704` though no row came to that branch. So did an early argument of a `SECURITY DEFINER` function fail.
+
+**Cause.** Both are computed before the query runs.
+
+**Fix.** `BranchErrors` tries them then, and keeps the error for the rows that reach their branch.
+
+**Tests.** `PolicyHelpersIT.aMissingSettingThatNoRowAsksForRaisesNothing`, and the cases with `CASE` in `FunctionsIT.whetherAnArgumentOfADefinerFailsTellsNothingOfItsRows`.
+
+**What stays.** In a function's body the error could tell which hidden rows were met, and in a policy it would hide the tenant's filter from the scans. `OR` and `coalesce` are as before.
