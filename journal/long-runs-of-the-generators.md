@@ -15,16 +15,14 @@ Each ran on fresh seeds, on two to four cores of a busy machine. The minutes inc
 | The same | 15 | `5bf67911` | 1799512516000 | 800 | 14 | Ten. |
 | The same | 18 | `d60493ae` | 1799513375000 | 200 | 6 | Two. |
 
-**Fixed.** About half of the sessions' differences were [commands that failed when they were prepared](bugs/command-failed-when-it-was-prepared.md). Only `d60493ae` has that fix.
+**Fixed.** About half of the sessions' differences were [commands that failed when they were prepared](bugs/command-failed-when-it-was-prepared.md). Only `d60493ae` has that fix. [Two more](bugs/failed-block-lost-its-portals.md) were mended later.
 
 **Still open,** so `SessionsIT` still fails on about one fresh seed in a hundred:
 
 | difference | seed |
 |---|---|
-| Describing a command's portal in a failed block gets `34000`, since portals are closed at the failure. `SessionsIT.aPortalCanBeDescribedInItsFailedBlock` is marked as expected to fail. | 1799512516183 |
 | `EXECUTE` of a prepared `DECLARE` outside a block gets `25P01`. | 1799512516419 |
 | A statement with two faults reports the other. | 1799511332007, 1799511332403 |
-| The isolation level can still be set after `DEALLOCATE`. | 1799513375055 |
 | A `FETCH` that was prepared before its cursor existed is described with that cursor's columns, and in PostgreSQL with none. | 1799513375128 |
 
 **PostgreSQL 18 closes the connection** at seed 1799509318547, in both of two runs, when the unnamed portal is executed in a failed block after a `ROLLBACK TO` that failed. A generated session now ends before it uses an old unnamed portal in a failed block.

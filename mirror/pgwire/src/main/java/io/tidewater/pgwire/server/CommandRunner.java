@@ -145,6 +145,7 @@ final class CommandRunner {
     }
 
     private Result deallocate(@Nullable String name) {
+        transaction.fixMode();
         if (name == null) {
             return done("DEALLOCATE ALL", names::closeNamedStatements);
         }

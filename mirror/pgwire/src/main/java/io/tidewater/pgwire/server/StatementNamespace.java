@@ -239,6 +239,12 @@ final class StatementNamespace {
                 .forEach(this::closePortal);
     }
 
+    /** The named ones can still be described until their failed block ends. */
+    void failPortals() {
+        unnamed.close();
+        portals.values().forEach(Portal::fail);
+    }
+
     void closePortals() {
         unnamed.close();
         portals.values().forEach(Portal::close);

@@ -47,6 +47,7 @@ final class Transaction {
     private boolean started;
     private boolean sharesMessage;
     private boolean sessionBegun;
+    private boolean modeIsFixed;
 
     Transaction(ConnectedClient client, Session session, StatementNamespace names, MemoryBudget.Account memory) {
         this.client = client;
@@ -109,6 +110,11 @@ final class Transaction {
         }
     }
 
+    /** For a command that needs no session here, but counts as a query in PostgreSQL. */
+    void fixMode() {
+        modeIsFixed = true;
+    }
+
     /** Lets the session run a statement. */
     void enterSession() {
         if (!sessionBegun) {
@@ -129,8 +135,8 @@ final class Transaction {
     void changeMode(ModeChange change) {
         TransactionMode before = mode();
         TransactionMode changed = change.applyTo(before);
-        if (sessionBegun || !savepoints.isEmpty()) {
-            String when = sessionBegun ? "before any query" : "outside any savepoint";
+        if (sessionBegun || modeIsFixed || !savepoints.isEmpty()) {
+            String when = sessionBegun || modeIsFixed ? "before any query" : "outside any savepoint";
             if (changed.isolation() != before.isolation()) {
                 throw new PgException(
                         SqlState.ACTIVE_SQL_TRANSACTION, "SET TRANSACTION ISOLATION LEVEL must be called " + when);
@@ -179,6 +185,7 @@ final class Transaction {
         status = TransactionStatus.FAILED;
         if (savepoints.isEmpty()) {
             client.settings().endTransaction(false);
+            names.failPortals();
             leaveSession(false);
         } else {
             restoreSettings(savepoints.getLast());
@@ -191,10 +198,12 @@ final class Transaction {
         settingsAtBegin = null;
         asked = ModeChange.NONE;
         started = false;
+        modeIsFixed = false;
         sharesMessage = false;
         forgetSavepointsFrom(0);
         boolean committed = false;
         try {
+            names.closePortals();
             leaveSession(commit);
             committed = commit;
         } finally {
@@ -203,7 +212,6 @@ final class Transaction {
     }
 
     private void leaveSession(boolean commit) {
-        names.closePortals();
         if (sessionBegun) {
             sessionBegun = false;
             if (commit) {

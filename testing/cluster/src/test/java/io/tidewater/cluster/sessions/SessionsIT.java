@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.common.base.Splitter;
 import com.google.common.collect.Streams;
 import io.tidewater.cluster.TestCluster;
-import io.tidewater.testkit.KnownBug;
 import io.tidewater.testkit.TestPostgres;
 import io.tidewater.testkit.corpus.Corpus;
 import io.tidewater.testkit.fuzz.SessionSteps;
@@ -237,7 +236,6 @@ class SessionsIT {
     }
 
     @Test
-    @KnownBug(value = "A block's portals are closed when it fails, not when it ends", failsWith = "error 34000")
     void aPortalCanBeDescribedInItsFailedBlock() throws Exception {
         aDialogueGetsTheSourcesReplies(
                 "BEGIN ;; > parse - SET app.tenant = 1 & bind p - ;; SELECT 1 / 0 ;; > describe P p");
