@@ -13,3 +13,4 @@
 **Test.** `ServedFilesTest.aPlainNumericLeavesRoomForProductsAndConstants`.
 
 **Limit.** Spark still rounds a result that needs over 38 digits, and columns that the source itself declares so wide.
+It casts a default of `lag` to its column's type too. Both happen in Spark's own arithmetic, on exact values, and the catalog sees no query. Only serving no column as a `decimal` would end them.
