@@ -13,4 +13,4 @@
 **Cost.** With a new choice, `install` also waits for capture's backlog, or for a new copy of everything.
 
 **The try to break it.** It held for a tester (a model) with a new, a lifted and an unchanged exclusion, after a restore and with a dead store. With a paused store it once had not returned after 60 s. Its limit was checked only between reads of the store, and one read of a silent store is six tries of 15 s.
-Each question now gets 20 s (`StoreQuestions`, and its test), and beside a paused store the command ended after 24 s. With a new choice it still took 160 s, and then exited 1 and named the store. By reading, most of that is the wait for the restarted capture node, which counts as starting during its own first read. That is open.
+Each question now gets 20 s (`StoreQuestions`, and its test), and beside a paused store the command ended after 24 s. With a new choice it still took 160 s, and then exited 1 and named the store. Most of that was the wait for the restarted capture node, which counts as starting during its own first read. The command now asks the store before it waits for that node. That was tried on a real cluster, and has no test in the project.

@@ -26,6 +26,13 @@ final class CaptureRestart {
         } finally {
             launch();
         }
+    }
+
+    /** A node counts as starting for as long as the store is silent. */
+    void awaitStart() {
+        if (!started.isEmpty()) {
+            ChoiceInForce.requireStore(cluster.config());
+        }
         started.forEach(cluster::awaitStart);
     }
 

@@ -9,6 +9,7 @@ import io.tidewater.postgres.PostgresCaptureNode;
 import io.tidewater.postgres.connection.SourceDatabase;
 import io.tidewater.postgres.history.Primaries;
 import io.tidewater.postgres.install.Exclusions;
+import io.tidewater.table.schema.Attributes;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -59,31 +60,41 @@ public final class ChoiceInForce {
                                 .flatMap(node -> node.problems().stream().map(problem -> node.name() + ": " + problem))
                                 .toList();
                 if (standstill.observe(problems, Instant.now()).compareTo(STALL) > 0) {
-                    throw new UserError(
-                            "The database is set up, but the file's choice of tables and columns is not yet in force. Restart any capture node that this folder did not start, and run `tidewater up`, which waits for it. %s"
-                                    .formatted(String.join(" ", problems))
-                                    .strip());
+                    throw notInForce(problems);
                 }
                 Environment.SYSTEM.sleep(POLL);
             }
         }
     }
 
+    /** No new choice comes into force without it. */
+    static void requireStore(ClusterConfig config) {
+        if (recorded(config).isEmpty()) {
+            throw notInForce(List.of(SILENT_STORE));
+        }
+    }
+
+    private static UserError notInForce(List<String> problems) {
+        return new UserError(
+                "The database is set up, but the file's choice of tables and columns is not yet in force. Restart any capture node that this folder did not start, and run `tidewater up`, which waits for it. %s"
+                        .formatted(String.join(" ", problems))
+                        .strip());
+    }
+
     /** If the database does not answer, the mirror's own record must show the file's choice. */
     public static void require(ClusterConfig config) {
         if (!Primaries.askLastFollowed(config, PATIENCE, link -> !Exclusions.awaitRestart(link, config))
-                .orElseGet(() -> isRecorded(config))) {
+                .orElseGet(() -> recorded(config).equals(Optional.of(Exclusions.choice(config))))) {
             throw new UserError(
                     "Capture may still publish what the file leaves out, because this command could not ask %s. Check the password and the free connections, and run `up` again."
                             .formatted(SourceDatabase.of(config)));
         }
     }
 
-    private static boolean isRecorded(ClusterConfig config) {
+    /** Empty if the store does not answer. */
+    private static Optional<Attributes> recorded(ClusterConfig config) {
         try (var questions = new StoreQuestions(config)) {
-            return questions
-                    .ask(store -> PostgresCaptureNode.recordedChoice(config, store))
-                    .equals(Optional.of(Exclusions.choice(config)));
+            return questions.ask(store -> PostgresCaptureNode.recordedChoice(config, store));
         }
     }
 }

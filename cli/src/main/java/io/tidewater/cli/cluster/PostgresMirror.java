@@ -104,10 +104,12 @@ public final class PostgresMirror {
                 // No node is stopped that would then refuse to start with the file's exclusions.
                 requireMatches(config, earlier -> InstalledSettings.requireMatches(link, config, earlier));
             }
-            new CaptureRestart(cluster, outdated).around(() -> {
+            var restart = new CaptureRestart(cluster, outdated);
+            restart.around(() -> {
                 new PartingRecord(cluster.dir()).install(link, config);
                 afterwards.accept(link);
             });
+            restart.awaitStart();
         }
         if (Exclusions.areSet(config)) {
             System.out.println(
