@@ -37,8 +37,7 @@ A statement's snapshot is from before its wait for its lock. What committed mean
 `TRUNCATE` fires no event trigger, and leaves the same catalog whether or not a partition without large values was unlogged for a while. Such a partition now has a trigger that records the file found and the file made, and those must lead from the known file to the present one.
 Adding `TRUNCATE` to the guard would have saved a trigger. But the guard runs before the statement, and could not tell `TRUNCATE` from `TRUNCATE`, `SET UNLOGGED`, a load and `SET LOGGED`.
 
-**Left.** A partition without that trigger is [closed until its truncation](bugs/unseen-ddl-beside-a-notice.md), which can still hide that it was unlogged afterwards. That is so under `source.guard=off`, which promises no active triggers, and for a partition that was being written to at each start since the upgrade.
-Closing such partitions at each truncation would fail reads in plain use, and waiting for the lock would hold up the upgrade.
+A partition without that trigger is [closed until it has been compared](bugs/unseen-ddl-beside-a-notice.md). That is one which was being written to at each start since the upgrade, since waiting for its lock would hold the upgrade up.
 
 ## An unseen `USING`
 

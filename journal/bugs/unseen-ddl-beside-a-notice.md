@@ -11,9 +11,9 @@
 
 **Tests.** In `HiddenDdlTest`. Each failed before, on PostgreSQL 15 and 18.
 
-**Cost.** Under `source.guard=off`, a table whose partition has no column such as `text` is closed from the look that sees its truncation until that commit.
+**Two more forms** were closed later, by one rule: what a partition's own records do not show is taken to have been hidden.
 
-**Still open,** each with a test that is marked as a known bug:
+- Without its trigger, a truncation explained an unlogged load just after it. The catalog is the same either way. Now only a recorded truncation explains a file, and the trigger is there under `source.guard=off` too.
+- Dropping or detaching a partition, or dropping its table, hid that it had been away. Each such statement now keeps who had attached it, and the table is closed until then if that is not the known transaction.
 
-- Without the trigger, a truncation explains an unlogged load just after it. The catalog is the same either way, so the only cure is to close the table for a whole comparison at each ordinary truncation. That was not built.
-- Dropping a partition hides that it was away. The statement would have to keep who had attached it, as it keeps the files.
+**Cost.** A partition that was too busy to get its trigger is closed after a `TRUNCATE`, until its table has been compared.

@@ -8,7 +8,6 @@ import io.tidewater.table.schema.AwaitedNames;
 import io.tidewater.table.schema.SourceView;
 import io.tidewater.table.schema.TableSchema;
 import io.tidewater.testkit.Eventually;
-import io.tidewater.testkit.KnownBug;
 import io.tidewater.testkit.Slow;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -195,7 +194,6 @@ class HiddenDdlTest extends OnEachVersion {
     }
 
     @Test
-    @KnownBug(value = "Without the guard no trigger records a truncation's files", failsWith = "2|2")
     void withoutTheGuardATruncationDoesNotExplainALoadThatWasNotLogged() {
         rig.set("source.guard", "off");
         rig.sql(PARTED.replace("#", "t"));
@@ -204,6 +202,18 @@ class HiddenDdlTest extends OnEachVersion {
         rig.settled();
         rig.unannounced(
                 "TRUNCATE t; ALTER TABLE t_1 SET UNLOGGED; INSERT INTO t VALUES (2, 2); ALTER TABLE t_1 SET LOGGED");
+        assertLoadedOrClosed("t");
+    }
+
+    @Test
+    void aTruncationThatNoTriggerRecordedExplainsNothing() {
+        rig.sql(PARTED.replace("#", "t"));
+        rig.expectRepairs();
+        rig.start();
+        rig.settled();
+        rig.unannounced("""
+                ALTER TABLE t_1 DISABLE TRIGGER USER; TRUNCATE t;
+                ALTER TABLE t_1 SET UNLOGGED; INSERT INTO t VALUES (2, 2); ALTER TABLE t_1 SET LOGGED""");
         assertLoadedOrClosed("t");
     }
 
@@ -326,9 +336,29 @@ class HiddenDdlTest extends OnEachVersion {
     }
 
     @Test
-    @KnownBug(value = "No statement keeps who had attached a partition", failsWith = "what is served")
     void droppingAPartitionDoesNotHideThatItWasAway() {
         assertAbsenceIsNotHiddenBy("DROP TABLE t_1");
+    }
+
+    @Test
+    void norDoesAnyOtherWayOfLosingIt() {
+        Map<String, String> statements = Map.of(
+                "detached", "ALTER TABLE # DETACH PARTITION #_1",
+                "whole", "DROP TABLE #",
+                "stray", "DROP TABLE #_1",
+                "sound", "ALTER TABLE # DETACH PARTITION #_1; DROP TABLE #_1; DROP TABLE #");
+        statements.keySet().forEach(name -> rig.sql(PARTED.replace("#", name)));
+        rig.expectRepairs();
+        startAndFallBehind();
+        Stream.of("detached", "whole", "stray")
+                .forEach(name -> rig.unannounced("ALTER TABLE # DETACH PARTITION #_1".replace("#", name)));
+        long between = mark();
+        Stream.of("detached", "whole")
+                .forEach(name -> rig.unannounced("ALTER TABLE # ATTACH PARTITION #_1 DEFAULT".replace("#", name)));
+        statements.forEach((name, statement) -> rig.sql(statement.replace("#", name)));
+        catchUp();
+
+        assertThat(servedAt(between)).as("what is served").containsExactlyInAnyOrder("marks", "sound");
     }
 
     private void assertAbsenceIsNotHiddenBy(String statement) {

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Maps;
 import com.google.common.primitives.Longs;
 import io.tidewater.base.Json;
 import io.tidewater.postgres.install.Receipts;
@@ -17,14 +18,18 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiPredicate;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /** What the DDL whose notices are on their way has covered up in the catalog. See {@code keep_found} in {@code outline.sql}. */
 final class Covers {
     static final Covers NONE = new Covers((_, _) -> false);
 
-    /** @param overwritten the transactions that committed while the statement waited for its lock, and whose work it overwrote */
-    private record Covered(List<Long> overwritten, Optional<FoundView> view) {}
+    /**
+     * @param overwritten the transactions that committed while the statement waited for its lock, and whose work it overwrote
+     * @param attacher the transaction that had made it a partition, or zero; absent up to version 0.5.0
+     */
+    private record Covered(List<Long> overwritten, Optional<FoundView> view, Optional<Long> attacher) {}
 
     private record Statement(long writer, List<Long> overwritten) {}
 
@@ -35,6 +40,7 @@ final class Covers {
 
     private final Set<Long> changedLayouts = new HashSet<>();
     private final Map<Long, FoundView> firstViews = new HashMap<>();
+    private final Map<Long, Long> firstAttachers = new HashMap<>();
     private final ListMultimap<Long, Statement> waiters = ArrayListMultimap.create();
 
     private Covers(BiPredicate<Long, Long> isAwaited) {
@@ -63,6 +69,7 @@ final class Covers {
         }
         Covered covered = Json.parse(row.found().getBytes(UTF_8), Covered.class);
         covered.view().ifPresent(view -> firstViews.putIfAbsent(-row.relation(), view));
+        covered.attacher().ifPresent(attacher -> firstAttachers.putIfAbsent(-row.relation(), attacher));
         if (!covered.overwritten().isEmpty()) {
             waiters.put(-row.relation(), new Statement(row.writer(), covered.overwritten()));
         }
@@ -70,6 +77,16 @@ final class Covers {
 
     boolean changeLayoutOf(long table) {
         return changedLayouts.contains(table);
+    }
+
+    /**
+     * Whether a partition that is about to go was no longer attached as the mirror knows it.
+     *
+     * @param writers the transactions that have written notices
+     */
+    boolean foundDetachment(SourceTable table, Supplier<Set<Long>> writers) {
+        return Maps.difference(firstAttachers, table.ties().attached()).entriesDiffering().values().stream()
+                .anyMatch(attacher -> !writers.get().contains(attacher.leftValue()));
     }
 
     /** A view as the first statement found it. */

@@ -7,7 +7,6 @@ import com.google.common.graph.Traverser;
 import io.tidewater.postgres.connection.SourceConnection;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 
 /** Which file each recent truncation of a partition found, and which it made. See {@code truncations.sql}. */
@@ -28,10 +27,9 @@ final class TruncatedFiles {
         return byLeaf.keySet();
     }
 
-    /** A file and those that truncations alone have made of it. Empty if none of the leaf has been recorded. */
-    Optional<Set<Long>> descendants(long leaf, long file) {
-        return Optional.ofNullable(byLeaf.get(leaf))
-                .map(made ->
-                        ImmutableSet.copyOf(Traverser.<Long>forGraph(made::get).breadthFirst(file)));
+    /** A file and those that truncations alone have made of it. */
+    Set<Long> descendants(long leaf, long file) {
+        Multimap<Long, Long> made = byLeaf.getOrDefault(leaf, HashMultimap.create());
+        return ImmutableSet.copyOf(Traverser.<Long>forGraph(made::get).breadthFirst(file));
     }
 }

@@ -109,13 +109,10 @@ final class UnseenDdl {
         }
         var truncated = new TruncatedFiles(receipts.link());
         for (UnexplainedFiles.Replacement it : replacements) {
-            if (truncated
-                    .descendants(it.leaf(), it.former())
-                    .filter(files -> !files.contains(it.file()))
-                    .isPresent()) {
-                catalog.find(it.leaf())
-                        .ifPresent(table -> catalog.unexplainedFiles().foundRewritten(table, Set.of(it.leaf())));
-            }
+            catalog.find(it.leaf())
+                    .filter(table -> truncated.leaves().contains(it.leaf()) || lacksEvidence(table.source(), it.leaf()))
+                    .filter(_ -> !truncated.descendants(it.leaf(), it.former()).contains(it.file()))
+                    .ifPresent(table -> catalog.unexplainedFiles().foundRewritten(table, Set.of(it.leaf())));
         }
     }
 
@@ -193,7 +190,7 @@ final class UnseenDdl {
                 Suppliers.memoize(() -> FoundTable.of(receipts.link(), oids, catalog.authorship()));
         BiPredicate<Long, List<Long>> wrote =
                 (relation, parts) -> receipts.awaitedDdlWrote(relation, parts, endOfCommit);
-        Supplier<Covers> covers = Suppliers.memoize(() -> Covers.awaited(receipts, withLeaves(oids), endOfCommit));
+        Supplier<Covers> covers = Suppliers.memoize(() -> Covers.awaited(receipts, withPartitions(oids), endOfCommit));
         Supplier<TruncatedFiles> truncated = Suppliers.memoize(() -> new TruncatedFiles(receipts.link()));
         for (long oid : oids) {
             Optional<MirroredTable> table = known(oid);
@@ -222,6 +219,8 @@ final class UnseenDdl {
                     Streams.concat(
                                     staleDescription(known, now, earlier, covered).stream(),
                                     covered.blindSpots(known).stream(),
+                                    Stream.of(new BriefClosures.Cause(oid, _ -> true))
+                                            .filter(_ -> covered.foundDetachment(known, writers)),
                                     rewrittenBeforeLeaving(known, now, rewritten, awaited, endOfCommit))
                             .toList());
             if (now != null && now.mayBeRefreshedUnseen(table.get().source(), wrote)) {
@@ -256,21 +255,28 @@ final class UnseenDdl {
         }
     }
 
-    /** The truncated partitions whose truncations do not lead from the known file to the present one, or to one that DDL found. */
+    /** The partitions whose recorded truncations do not lead from the known file to the present one, or to one that DDL found. */
     private Set<Long> rewrittenBesideTruncations(
             SourceTable known, @Nullable Outline now, Supplier<TruncatedFiles> truncated, long endOfCommit) {
         Map<Long, Long> present = now == null ? Map.of() : now.files();
         return known.leaves().stream()
-                .filter(leaf -> leaf != known.oid() && !known.ties().toasts().containsKey(leaf))
+                .filter(leaf -> lacksEvidence(known, leaf))
                 .filter(leaf -> catalog.files().of(leaf) != present.getOrDefault(leaf, 0L))
-                .filter(leaf -> truncated
-                        .get()
-                        .descendants(leaf, catalog.files().of(leaf))
-                        .filter(files -> !files.contains(present.getOrDefault(leaf, 0L)))
-                        .filter(files ->
-                                receipts.foundByAwaitedDdl(files, endOfCommit).isEmpty())
-                        .isPresent())
+                // Its record may have expired since.
+                .filter(leaf ->
+                        !catalog.unexplainedFiles().wasPutDownToTruncation(leaf, present.getOrDefault(leaf, 0L)))
+                .filter(leaf -> {
+                    Set<Long> files =
+                            truncated.get().descendants(leaf, catalog.files().of(leaf));
+                    return !files.contains(present.getOrDefault(leaf, 0L))
+                            && receipts.foundByAwaitedDdl(files, endOfCommit).isEmpty();
+                })
                 .collect(Collectors.toSet());
+    }
+
+    /** Whether only a record of its truncations can show that a leaf with a new file has not been unlogged. */
+    private static boolean lacksEvidence(SourceTable table, long leaf) {
+        return leaf != table.oid() && !table.ties().toasts().containsKey(leaf);
     }
 
     /**
@@ -356,12 +362,12 @@ final class UnseenDdl {
                 .collect(Collectors.toSet());
     }
 
-    private List<Long> withLeaves(Set<Long> oids) {
+    private List<Long> withPartitions(Set<Long> oids) {
         return Stream.concat(
                         oids.stream(),
                         oids.stream()
                                 .flatMap(oid -> known(oid).stream())
-                                .flatMap(table -> table.source().leaves().stream()))
+                                .flatMap(table -> table.source().partitionOids().stream()))
                 .toList();
     }
 

@@ -73,7 +73,7 @@ public final class UnexplainedFiles {
         }
         Set<Long> withoutEvidence = redefined ? Set.of() : Sets.filter(suspect, leaf -> !now.hasToast(leaf));
         Set<Long> explained = new HashSet<>(Sets.intersection(withoutEvidence, truncated));
-        explained.addAll(Sets.filter(suspect, leaf -> Objects.equals(files.get(leaf), madeByTruncation.get(leaf))));
+        explained.addAll(Sets.filter(suspect, leaf -> wasPutDownToTruncation(leaf, files.getOrDefault(leaf, 0L))));
         explained.addAll(coming.apply(Set.copyOf(Sets.difference(withoutEvidence, explained))));
         explained.forEach(leaf -> madeByTruncation.put(leaf, Objects.requireNonNull(files.get(leaf))));
         Set<Long> closed = Set.copyOf(Sets.difference(suspect, explained));
@@ -81,6 +81,10 @@ public final class UnexplainedFiles {
         maybeUnlogged.addAll(Sets.intersection(closed, withoutEvidence));
         maybeTruncated.remove(table.id());
         catalog.doubt(table, closed);
+    }
+
+    public boolean wasPutDownToTruncation(long leaf, long file) {
+        return Objects.equals(madeByTruncation.get(leaf), file);
     }
 
     /** No truncation explains these leaves' files, so they stay closed until the table has been compared or dropped. */

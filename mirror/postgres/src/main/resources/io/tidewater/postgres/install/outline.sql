@@ -155,6 +155,11 @@ BEGIN
       AND (attisdropped OR NOT EXISTS (SELECT FROM pg_class c WHERE c.oid = id AND c.xmin = ANY (own)))) END);
 END $$;
 
+-- The transaction that attached a partition, or zero for any other relation. It reads nothing but the snapshot.
+CREATE OR REPLACE FUNCTION @mirror@.attacher (id oid) RETURNS bigint LANGUAGE plpgsql STABLE AS $$
+BEGIN RETURN coalesce((SELECT xmin::text::bigint FROM pg_inherits WHERE inhrelid = id LIMIT 1), 0);
+END $$;
+
 -- By oid, these tables and views as the snapshot of the caller has them. Within another statement it shows changes that no notice has
 -- told of yet, so they get no origin.
 CREATE OR REPLACE FUNCTION @mirror@.as_found (tables oid[], depth int) RETURNS jsonb LANGUAGE plpgsql STABLE
@@ -167,7 +172,7 @@ SET
   jit = off AS $$
 BEGIN RETURN (
   SELECT jsonb_object_agg(id, jsonb_build_object('layout', layout, 'files', @mirror@.files_of(id), 'origin', CASE WHEN depth = 1 THEN @mirror@.origin(id) END,
-    'view', view, 'replacers', (SELECT jsonb_object_agg(part, replacer) FROM @mirror@.defining_rows(id)
+    'attacher', @mirror@.attacher(id), 'view', view, 'replacers', (SELECT jsonb_object_agg(part, replacer) FROM @mirror@.defining_rows(id)
       WHERE replacer <> '0' AND replacer <> xid(pg_current_xact_id()))))
   FROM (SELECT DISTINCT unnest(tables)) named(id), @mirror@.layout(id, '{}') layout, @mirror@.view_layout(id) view
   WHERE layout IS NOT NULL OR view IS NOT NULL);
@@ -184,13 +189,14 @@ SET
   jit = off AS $$
 BEGIN
   INSERT INTO @mirror@.findings SELECT pg_current_xact_id(), pg_current_wal_insert_lsn(), key::bigint,
-    CASE WHEN value -> 'origin' <> 'null' AND @mirror@.is_convertible(value::text) THEN value - '{files,view,replacers}'::text[] ELSE 'null' END
+    CASE WHEN value -> 'origin' <> 'null' AND @mirror@.is_convertible(value::text) THEN value - '{files,view,replacers,attacher}'::text[] ELSE 'null' END
   FROM jsonb_each(tables) WHERE value -> 'view' = 'null' AND value -> 'layout' IS DISTINCT FROM @mirror@.layout(key::oid, '{}');
   INSERT INTO @mirror@.findings SELECT pg_current_xact_id(), pg_current_wal_insert_lsn(), -key::bigint,
-    jsonb_build_object('overwritten', overwritten, 'view', CASE WHEN 'null' NOT IN (value -> 'view', value -> 'origin')
+    jsonb_build_object('overwritten', overwritten, 'attacher', value -> 'attacher', 'view', CASE WHEN 'null' NOT IN (value -> 'view', value -> 'origin')
       AND @mirror@.is_convertible(value::text) THEN (value -> 'view') || jsonb_build_object('origin', value -> 'origin') END)
   FROM jsonb_each(tables), @mirror@.overwritten(key::oid, value -> 'replacers', (value #>> '{layout,last_column_number}')::int)
-  WHERE overwritten <> '{}' OR value -> 'view' <> 'null';
+  WHERE overwritten <> '{}' OR value -> 'view' <> 'null'
+    OR NOT @mirror@.still_exists(key::oid) OR (value -> 'attacher')::bigint <> @mirror@.attacher(key::oid);
   -- Other notices tell which files they found. No message ends at the place of these receipts, so they vouch for none.
   INSERT INTO @mirror@.receipts (writer, place, relation, subtransaction, files)
   SELECT pg_current_xact_id(), pg_current_wal_insert_lsn() - 1, key::bigint, xid(pg_current_xact_id()),

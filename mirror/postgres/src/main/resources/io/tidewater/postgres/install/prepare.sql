@@ -110,7 +110,7 @@ BEGIN
       OR note.came_empty IS DISTINCT FROM (@mirror@.note(part.oid)).came_empty OR EXISTS (SELECT FROM @mirror@.refilled_columns(part.oid))
     THEN
       PERFORM @mirror@.fit_guard(part.oid, wanted AND (@mirror@.settings() -> 'guard')::boolean, note);
-      PERFORM @mirror@.fit_truncation_trigger(part, wanted AND (@mirror@.settings() -> 'guard')::boolean);
+      PERFORM @mirror@.fit_truncation_trigger(part, wanted);
     END IF;
     IF wanted AND part.oid = root THEN
       PERFORM @mirror@.warn_of_withheld_columns(root);

@@ -28,16 +28,17 @@ BEGIN
   RETURN NEW;
 END $$;
 
--- It comes and goes with the guard. Nothing waits or fails for it: if the partition is busy, it comes when that is next prepared.
+-- Nothing waits or fails for it: if the partition is busy, it comes when that is next prepared.
 CREATE OR REPLACE FUNCTION @mirror@.fit_truncation_trigger (part pg_class, guarded boolean) RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
+  wanted ALIAS FOR guarded; -- An upgrade cannot rename a parameter.
   present name[] := ARRAY(SELECT tgname FROM pg_trigger WHERE tgrelid = part.oid AND tgfoid = '@mirror@.on_truncate'::regproc ORDER BY oid DESC);
   spare name;
 BEGIN
-  FOREACH spare IN ARRAY CASE WHEN guarded AND part.relispartition THEN present[2:] ELSE present END LOOP
+  FOREACH spare IN ARRAY CASE WHEN wanted AND part.relispartition THEN present[2:] ELSE present END LOOP
     EXECUTE format('DROP TRIGGER %I ON %s', spare, part.oid::regclass);
   END LOOP;
-  IF guarded AND present = '{}' AND part.relispartition AND part.relkind = 'r' AND part.reltoastrelid = 0 THEN
+  IF wanted AND present = '{}' AND part.relispartition AND part.relkind = 'r' AND part.reltoastrelid = 0 THEN
     BEGIN
       EXECUTE format('LOCK TABLE ONLY %s IN SHARE ROW EXCLUSIVE MODE NOWAIT;
         CREATE TRIGGER @mirror@_truncate_%s_%s AFTER TRUNCATE ON %1$s EXECUTE FUNCTION @mirror@.on_truncate();
