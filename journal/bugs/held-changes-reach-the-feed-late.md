@@ -1,9 +1,15 @@
 # A held table's changes reach its feed at a later position
 
-**Found by** a model, against the guarantees. **It is open,** and no fix has been tried.
+**Found by** a model, against the guarantees. **It is open.** Three designs were weighed, and none was built.
 
 **How it shows.** One transaction writes to a held table and to another. The other's entry has the position of the commit, and the held table's a later one.
 
 **Cause.** Held changes are published once their table opens, when the positions of their commits have passed.
+
+| design | why not |
+|---|---|
+| Publish the entries under their commits' positions | A batch holds only positions after the last one's. Apply, reads of the past and the pruning of files all rely on that, so it takes a new format. |
+| Leave a gap | Each reader would get `72000` after each hold, though no entry is missing. |
+| Refuse an upper bound inside a hold | A reader of one feed by fixed windows, who misses nothing today, would be stuck. And one who merges feeds without a bound would still not be told. |
 
 **Test.** `HeldTableTest.aHeldChangeReachesTheFeedAtThePositionOfItsCommit` is marked as expected to fail.

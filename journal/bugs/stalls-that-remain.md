@@ -7,7 +7,7 @@ The first could be left to the look for DDL that fires no trigger. But that look
 
 **A materialized view that is refreshed faster than it is copied** never opens. Its rows are in no log, so each copy ends at a position where they are already out of date. It could open only with old rows, or by holding all tables back. It has no test.
 
-**Dropping or truncating one partition starts its table's copy over,** so a rotation that is faster than the copy would keep it closed. That was only read in the code, and has no test.
+**Dropping or truncating one partition** [still starts a copy over](rotation-started-a-copy-over.md) if the table has no key.
 
 **Tables that stayed closed for over 100 s in random migrations** (seeds 60901 to 60904) did not show again. Seed 60902 ran for 330 s on three cores, with 9 kills of capture and 542 transactions. None of 2,848 comparisons was late or wrong.
 The failed runs took up to 1,800 s at a load of over 200, so this shows no fix.

@@ -1,14 +1,18 @@
 package io.tidewater.postgres;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.tidewater.scan.snapshot.Snapshot;
 import io.tidewater.testkit.Eventually;
+import io.tidewater.testkit.KnownBug;
 import io.tidewater.testkit.Slow;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -70,6 +74,96 @@ class CopyTest extends OnEachVersion {
         }
         finishCopy();
 
+        rig.assertMirrored();
+    }
+
+    @Test
+    void aCopyGoesOnWhilePartitionsThatItHasPassedAreDroppedOrTruncated() {
+        rig.sql("""
+                CREATE TABLE t (day int, id int, n int, PRIMARY KEY (day, id)) PARTITION BY LIST (day);
+                CREATE TABLE t1 PARTITION OF t FOR VALUES IN (1); CREATE TABLE t2 PARTITION OF t FOR VALUES IN (2);
+                CREATE TABLE t3 PARTITION OF t FOR VALUES IN (3); CREATE TABLE t4 PARTITION OF t FOR VALUES IN (4);
+                CREATE TABLE t5 PARTITION OF t FOR VALUES IN (5);
+                INSERT INTO t SELECT day, id, 0 FROM generate_series(1, 5) day, generate_series(1, 100) id""");
+        gate = rig.holdCopy("t4", 0);
+        rig.install();
+        rig.startCapture();
+        rig.awaitCopiedRows(300);
+        int id = rig.published().tables().getFirst().id();
+
+        rig.sql(
+                "UPDATE t SET n = 1 WHERE id <= 3",
+                "DROP TABLE t1",
+                "INSERT INTO t VALUES (3, 101, 2); TRUNCATE t3, t5; INSERT INTO t VALUES (3, 1, 3), (5, 1, 3)",
+                "CREATE TABLE again PARTITION OF t FOR VALUES IN (1); INSERT INTO t VALUES (1, 1, 4), (1, 50, 4)",
+                "UPDATE t SET n = n + 10 WHERE id = 1");
+        rig.caughtUp();
+        gate.open();
+
+        Snapshot mirror = rig.assertMirrored();
+        assertThat(MirrorRig.table(mirror, "t").id())
+                .as("it never started over")
+                .isEqualTo(id);
+        FeedReplay.assertLeadsToTable(mirror, MirrorRig.table(mirror, "t"));
+    }
+
+    @Test
+    @KnownBug(value = "Only the copy of a table with a key can lose a partition", failsWith = "it never started over")
+    void aKeylessCopyGoesOnWhenAPartitionIsDropped() {
+        rig.sql("""
+                CREATE TABLE t (day int) PARTITION BY LIST (day); CREATE TABLE t1 PARTITION OF t FOR VALUES IN (1);
+                CREATE TABLE t2 PARTITION OF t FOR VALUES IN (2); INSERT INTO t VALUES (1), (2)""");
+        gate = rig.holdCopy("t2", 0);
+        rig.install();
+        rig.startCapture();
+        rig.awaitCopiedRows(1);
+        int id = rig.published().tables().getFirst().id();
+
+        rig.sql("DROP TABLE t1");
+        gate.open();
+
+        assertThat(MirrorRig.table(rig.assertMirrored(), "t").id())
+                .as("it never started over")
+                .isEqualTo(id);
+    }
+
+    /** The next job asks for the lock before the last gives it up, and keeps it for longer than a copy first waits. */
+    @Test
+    void aTableIsCopiedWhileJobsTakeTurnsAtLockingIt() throws Exception {
+        assumeTrue(version == 18, "It waits for many turns, and the version plays no part.");
+        rig.sql("CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1)");
+        rig.start();
+        rig.settled();
+        rig.stopCapture();
+        rig.sql("ALTER TABLE t ALTER id TYPE text");
+        var done = new AtomicBoolean();
+        try (var jobs = Executors.newVirtualThreadPerTaskExecutor()) {
+            try {
+                for (int job = 0; job < 3; job++) {
+                    var _ = jobs.submit(() -> {
+                        try (var session = new OpenSession(rig)) {
+                            while (!done.get()) {
+                                session.run("LOCK t; SELECT pg_sleep(0.25); COMMIT AND CHAIN");
+                            }
+                        }
+                        return true;
+                    });
+                }
+                Eventually.until(
+                        "two jobs wait",
+                        () -> rig.query("SELECT count(*) FROM pg_locks WHERE relation = 't'::regclass AND NOT granted")
+                                .contains("2"));
+                rig.startCapture();
+                rig.caughtUp();
+
+                Eventually.until("the table is copied", () -> {
+                    Snapshot now = rig.published();
+                    return MirrorRig.isReadable(now, MirrorRig.table(now, "t"));
+                });
+            } finally {
+                done.set(true);
+            }
+        }
         rig.assertMirrored();
     }
 

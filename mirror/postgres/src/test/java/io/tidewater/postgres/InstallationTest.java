@@ -7,12 +7,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.tidewater.base.Environment;
 import io.tidewater.postgres.connection.SourceConnection;
 import io.tidewater.postgres.connection.SourceDatabase;
+import io.tidewater.postgres.install.Dependents;
 import io.tidewater.postgres.install.Installation;
 import io.tidewater.postgres.install.Readiness;
 import io.tidewater.postgres.slot.SlotLease;
 import io.tidewater.scan.snapshot.Snapshot;
 import io.tidewater.table.schema.SourceNames;
 import io.tidewater.testkit.Eventually;
+import io.tidewater.testkit.KnownBug;
 import io.tidewater.testkit.Slow;
 import io.tidewater.testkit.TestPostgres;
 import java.io.IOException;
@@ -167,6 +169,18 @@ class InstallationTest extends OnEachVersion {
         assertThat(rig.query(FOOTPRINT)).isEqualTo(before);
         rig.sql("DROP VIEW seen; ALTER TABLE receipts ALTER at DROP DEFAULT; DROP TABLE " + stray);
         rig.sql("DROP FUNCTION #; DROP DOMAIN #_id".replace("#", stray));
+    }
+
+    @Test
+    @KnownBug(value = "Tidewater knows its own functions only by their names", failsWith = "the refusal")
+    void uninstallingKeepsAFunctionThatHasAReleasedName() {
+        rig.install();
+        rig.sql("CREATE FUNCTION %s.tokens(int, int, int) RETURNS int RETURN 1"
+                .formatted(SourceDatabase.of(rig.config()).name()));
+        try (SourceConnection link = SourceDatabase.of(rig.config()).connect()) {
+            assertThatThrownBy(() -> Dependents.requireNone(link), "the refusal")
+                    .hasMessageContaining("tokens");
+        }
     }
 
     @Test

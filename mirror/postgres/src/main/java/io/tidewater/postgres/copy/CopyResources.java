@@ -26,6 +26,7 @@ final class CopyResources implements AutoCloseable {
     final Duration patience;
     final Surveyor surveyor;
     final CopyReaders readers;
+    final LockTurns turns;
     final LocalStore keys;
     final RateLimiter rowsPerSecond;
     final LongAdder copiedRows;
@@ -57,6 +58,7 @@ final class CopyResources implements AutoCloseable {
         this.folder = context.self().dataDir();
         this.surveyor = new Surveyor(database);
         this.readers = new CopyReaders(database, workers);
+        this.turns = new LockTurns(database);
         this.keys = LocalStore.temporary(folder.resolve("copied-keys"));
         this.rowsPerSecond = RateLimiter.create((double) rate);
         this.pagesPerPiece = Math.clamp(rate / PIECES_PER_SECOND / ROWS_PER_PAGE, 1, PageRange.USUAL_PAGES);
@@ -70,6 +72,7 @@ final class CopyResources implements AutoCloseable {
     @Override
     public void close() {
         try (keys;
+                turns;
                 readers) {
             surveyor.close();
         }

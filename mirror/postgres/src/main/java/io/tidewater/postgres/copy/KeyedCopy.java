@@ -8,6 +8,7 @@ import io.tidewater.postgres.read.OwnerSession;
 import io.tidewater.postgres.read.PageRange;
 import io.tidewater.postgres.read.SourceTableReader;
 import io.tidewater.postgres.read.VisibleTransactions;
+import io.tidewater.postgres.rows.StreamWaits.LaterScan;
 import io.tidewater.postgres.schema.MirroredTable;
 import io.tidewater.postgres.schema.PartitionFilter;
 import io.tidewater.scan.Scan;
@@ -19,8 +20,10 @@ import io.tidewater.table.row.Operation;
 import io.tidewater.table.row.RowWriter;
 import io.tidewater.table.schema.Column;
 import io.tidewater.table.schema.TableSchema;
+import java.util.ArrayDeque;
 import java.util.BitSet;
 import java.util.Collections;
+import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
@@ -52,6 +55,9 @@ final class KeyedCopy extends TableCopy {
     /** Each misses only the owed rows that move back while it runs. */
     private static final int MAX_FURTHER_SWEEPS = 20;
 
+    /** Deletes the rows of partitions that have gone, once so many held changes have been passed on. */
+    private record Removal(long after, LaterScan scan) {}
+
     private final GivenKeys given;
     private final RowKey key;
 
@@ -60,6 +66,12 @@ final class KeyedCopy extends TableCopy {
 
     private final HeldChanges held;
     private final PendingScan lookup;
+
+    private final Deque<Removal> removals = new ArrayDeque<>();
+    private long passedHeld;
+
+    /** From a removal until no change waits any more. A resume would not know of it. */
+    private boolean isRemoving;
 
     /** Whether the oldest held change has had its {@link #lookup}. */
     private boolean hasLookedUp;
@@ -179,7 +191,20 @@ final class KeyedCopy extends TableCopy {
     }
 
     private boolean isHolding() {
-        return loading != null || held.size() > 0;
+        return loading != null || held.size() > 0 || isRemoving;
+    }
+
+    /** The leaves were dropped or truncated. The stream brings any rows that they get later. Returns false if it cannot go on. */
+    boolean takeAway(Set<Long> leaves, LaterScan deletion) {
+        if (!started || !group.isEmpty() || owedRows > 0 || owesUnknownRows) {
+            return false;
+        }
+        pause();
+        next = leaves.contains(next.leaf()) ? PageSweep.Place.after(next.leaf()) : next;
+        furtherNext = PageSweep.Place.START;
+        removals.add(new Removal(passedHeld + held.size(), deletion));
+        isRemoving = true;
+        return true;
     }
 
     private boolean canPass(MirroredTable table, PartialUpdate update, Supplier<List<byte[]>> upcoming) {
@@ -322,8 +347,14 @@ final class KeyedCopy extends TableCopy {
 
     /** Only a lookup makes it stop inside a commit, since a resume cannot take up half of one. */
     private Outcome passHeld(MirroredTable table, long streamedThrough) {
+        if (isRemovalDue()) {
+            lookup.schedule(streamedThrough, removals.remove().scan());
+            return Outcome.WORKED;
+        }
         for (long bytes = 0;
-                held.size() > 0 && (bytes < BYTES_PER_STEP || held.peek().commit() == passedCommit); ) {
+                held.size() > 0
+                        && !isRemovalDue()
+                        && (bytes < BYTES_PER_STEP || held.peek().commit() == passedCommit); ) {
             HeldChanges.Change change = held.peek();
             if (change.isPartial() && !hasLookedUp && !canPass(table, change.update(), held::formerKeys)) {
                 hasLookedUp = true;
@@ -337,6 +368,7 @@ final class KeyedCopy extends TableCopy {
             }
             hasLookedUp = false;
             passedCommit = held.remove().commit();
+            passedHeld++;
             if (!change.isPartial()) {
                 pass(table, change.transaction(), change.operation(), change.row(), change.row().length);
             } else if (!pass(table, change.transaction(), change.update(), held::formerKeys)) {
@@ -344,7 +376,12 @@ final class KeyedCopy extends TableCopy {
             }
             bytes += change.row().length;
         }
+        isRemoving &= held.size() > 0 || !removals.isEmpty();
         return Outcome.WORKED;
+    }
+
+    private boolean isRemovalDue() {
+        return !removals.isEmpty() && removals.element().after() == passedHeld;
     }
 
     /**
@@ -391,7 +428,10 @@ final class KeyedCopy extends TableCopy {
     CopyProgress progress() {
         OptionalLong waiting = held.size() > 0 ? OptionalLong.of(held.peek().commit()) : OptionalLong.empty();
         return progress(
-                !waiting.equals(OptionalLong.of(passedCommit)), horizon(), waiting, owedRows > 0 || owesUnknownRows);
+                !isRemoving && !waiting.equals(OptionalLong.of(passedCommit)),
+                horizon(),
+                waiting,
+                owedRows > 0 || owesUnknownRows);
     }
 
     /** Too early a horizon only costs time. */

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.base.Throwables;
 import com.google.common.collect.Iterators;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.tidewater.postgres.connection.DatabaseException;
 import io.tidewater.postgres.read.Leaf;
 import io.tidewater.postgres.read.OwnerSession;
 import io.tidewater.postgres.read.PageRange;
@@ -19,9 +20,11 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Future;
+import java.util.function.Function;
 import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -50,12 +53,23 @@ final class PageSweep implements AutoCloseable {
             return new Place(range.leaf().oid(), range.leaf().file(), range.end());
         }
 
+        /** Past all its pages, whichever file it has. */
+        static Place after(long leaf) {
+            return new Place(leaf, 0, Long.MAX_VALUE);
+        }
+
+        boolean hasMovedIn(Leaf other) {
+            return other.oid() == leaf && other.file() != file && !equals(after(leaf));
+        }
+
         long firstPageOf(Leaf other) {
             return other.oid() > leaf ? 0 : other.oid() < leaf ? other.pages() : Math.min(page, other.pages());
         }
     }
 
     private final CopyResources resources;
+    private final Optional<Duration> queuePatience;
+    private final Surveyor surveyor;
     private final CompletableFuture<Surveyor.Survey> survey;
     private final Deque<CompletableFuture<Piece>> ahead = new ArrayDeque<>();
     private final long pagesPerPiece;
@@ -66,7 +80,7 @@ final class PageSweep implements AutoCloseable {
     private long pages;
     private long pagesLeft;
     private long renewedNanos;
-    private boolean closed;
+    private volatile boolean closed;
 
     /** @param oneSnapshot whether all pieces are read at the survey's snapshot, which then lasts as long */
     PageSweep(CopyResources resources, SourceTable table, Place start, long pagesPerPiece, boolean oneSnapshot) {
@@ -87,7 +101,9 @@ final class PageSweep implements AutoCloseable {
         this.table = table;
         this.start = start;
         this.pagesPerPiece = pagesPerPiece;
-        this.survey = resources.surveyor.survey(table, oneSnapshot);
+        this.queuePatience = resources.turns.patienceFor(table.oid());
+        this.surveyor = queuePatience.isPresent() ? resources.turns.surveyor : resources.surveyor;
+        this.survey = surveyor.survey(table, oneSnapshot, queuePatience.orElse(LOCK_PATIENCE));
         var _ = survey.thenRun(resources.requests::tick);
     }
 
@@ -99,13 +115,13 @@ final class PageSweep implements AutoCloseable {
         Surveyor.Survey found = resultOf(survey);
         if (!closed && resources.environment.nanoTime() - renewedNanos > RENEWAL_INTERVAL.toNanos()) {
             renewedNanos = resources.environment.nanoTime();
-            found.shared().ifPresent(resources.surveyor::renew); // So a capture that stands still lets go of it.
+            found.shared().ifPresent(surveyor::renew); // So a capture that stands still lets go of it.
         }
         if (ranges == null) {
             List<Leaf> leaves = found.leaves().stream()
                     .filter(leaf -> only.isEmpty() || only.contains(leaf.oid()))
                     .toList();
-            if (leaves.stream().anyMatch(leaf -> leaf.oid() == start.leaf() && leaf.file() != start.file())) {
+            if (leaves.stream().anyMatch(start::hasMovedIn)) {
                 throw new TableCopy.StartOver("its rows have moved since its copy began");
             }
             pages = leaves.stream().mapToLong(Leaf::pages).sum();
@@ -127,30 +143,46 @@ final class PageSweep implements AutoCloseable {
             Optional<String> shared = survey.join().shared().map(Surveyor.Shared::name);
             // Labels and names are printed as they are now, whatever the snapshot, so their notices must come first.
             boolean isSpelled = !table.spellings().isEmpty();
-            CompletableFuture<Piece> read = resources.readers.submit(session -> session.visit(
-                    range.leaf(), shared, shared.isPresent() ? SHARED_LOCK_PATIENCE : LOCK_PATIENCE, visit -> {
-                        SourceTableReader.requireFit(visit, table, range.leaf(), range.condition(), resources.rowLimit);
-                        var piece = new Piece(
-                                number,
-                                range,
-                                shared.isPresent() ? survey.join().snapshot() : visit.snapshot(),
-                                resources.newFile());
-                        try {
-                            filler.fill(visit, piece, isLast);
-                            if (isSpelled) {
-                                piece.due = visit.endOfLog();
-                            }
-                        } catch (RuntimeException e) {
-                            piece.close();
-                            throw e;
-                        }
-                        return piece;
-                    }));
+            CompletableFuture<Piece> read = visit(range.leaf(), shared, visit -> {
+                SourceTableReader.requireFit(visit, table, range.leaf(), range.condition(), resources.rowLimit);
+                var piece = new Piece(
+                        number,
+                        range,
+                        shared.isPresent() ? survey.join().snapshot() : visit.snapshot(),
+                        resources.newFile());
+                try {
+                    filler.fill(visit, piece, isLast);
+                    if (isSpelled) {
+                        piece.due = visit.endOfLog();
+                    }
+                } catch (RuntimeException e) {
+                    piece.close();
+                    throw e;
+                }
+                return piece;
+            });
             if (shared.isEmpty() || isSpelled) {
                 var _ = read.thenRun(resources.requests::tick);
             }
             ahead.add(read);
         }
+    }
+
+    private CompletableFuture<Piece> visit(
+            Leaf leaf, Optional<String> shared, Function<OwnerSession.Visit, Piece> work) {
+        Duration first = shared.isPresent() ? SHARED_LOCK_PATIENCE : LOCK_PATIENCE;
+        return resources
+                .readers
+                .submit(session -> session.visit(leaf, shared, first, work))
+                .exceptionallyCompose(failure -> queuePatience
+                        .filter(_ -> failure.getCause() instanceof DatabaseException e && e.isLockFailure())
+                        .map(patience -> resources.turns.readers.submit(session -> {
+                            if (closed) {
+                                throw new CancellationException();
+                            }
+                            return session.visit(leaf, shared, patience, work);
+                        }))
+                        .orElseGet(() -> CompletableFuture.failedFuture(failure)));
     }
 
     /** The next piece, if its time has come. */
@@ -206,7 +238,7 @@ final class PageSweep implements AutoCloseable {
         closed = true;
         survey.cancel(false);
         if (survey.state() == Future.State.SUCCESS) {
-            resources.surveyor.release(survey.join());
+            surveyor.release(survey.join());
         }
         for (CompletableFuture<Piece> read : ahead) {
             var _ = read.thenAccept(Piece::close);

@@ -11,6 +11,7 @@ import io.tidewater.postgres.read.OpenWriters;
 import io.tidewater.postgres.read.TableChanged;
 import io.tidewater.postgres.read.VisibleTransactions;
 import io.tidewater.postgres.schema.SourceTable;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
@@ -80,19 +81,23 @@ final class Surveyor implements AutoCloseable {
                 thread);
     }
 
-    /** Cancelling the result ends the wait for the table's writers. */
-    CompletableFuture<Survey> survey(SourceTable table, boolean keepSnapshot) {
+    /**
+     * Cancelling the result ends the wait for the table's writers.
+     *
+     * @param patience for each lock, for which all other surveys wait too
+     */
+    CompletableFuture<Survey> survey(SourceTable table, boolean keepSnapshot, Duration patience) {
         var result = new CompletableFuture<Survey>();
-        afterWriters(table, result, () -> survey(table, keepSnapshot, result));
+        afterWriters(table, result, () -> survey(table, keepSnapshot, patience, result));
         return result;
     }
 
-    private void survey(SourceTable table, boolean keepSnapshot, CompletableFuture<Survey> result) {
+    private void survey(SourceTable table, boolean keepSnapshot, Duration patience, CompletableFuture<Survey> result) {
         if (keepSnapshot && keptSnapshots >= MAX_KEPT_SNAPSHOTS) {
-            later(FIRST_POLL_MILLIS, result, () -> survey(table, true, result));
+            later(FIRST_POLL_MILLIS, result, () -> survey(table, true, patience, result));
             return;
         }
-        Survey survey = measure(table, keepSnapshot);
+        Survey survey = measure(table, keepSnapshot, patience);
         if (!result.complete(survey)) {
             release(survey);
         }
@@ -166,7 +171,7 @@ final class Surveyor implements AutoCloseable {
         }
     }
 
-    private Survey measure(SourceTable table, boolean keepSnapshot) {
+    private Survey measure(SourceTable table, boolean keepSnapshot, Duration patience) {
         SourceConnection link = link();
         boolean kept = false;
         try {
@@ -175,7 +180,7 @@ final class Surveyor implements AutoCloseable {
             VisibleTransactions snapshot = VisibleTransactions.of(link);
             Optional<Shared> shared =
                     keepSnapshot ? Optional.of(new Shared(VisibleTransactions.export(link), link)) : Optional.empty();
-            link.run("SAVEPOINT unlocked");
+            link.run("SET LOCAL lock_timeout = %d; SAVEPOINT unlocked".formatted(patience.toMillis()));
             requireDescription(link, table);
             var survey = new Survey(snapshot, Leaf.of(link, table.leaves()), shared);
             link.run("ROLLBACK TO unlocked");

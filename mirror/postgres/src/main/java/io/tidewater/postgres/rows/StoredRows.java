@@ -19,6 +19,7 @@ import io.tidewater.table.vector.LongVector;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -59,8 +60,16 @@ public final class StoredRows {
 
     /** For a held table, whose rows may yet change. */
     public void deleteLater(MirroredTable table, List<PartitionFilter.Share> shares) {
-        waits.holder()
-                .scanLater(table, (mirror, now) -> new RowScan(environment, mirror, deletions(now, shares), () -> {}));
+        waits.holder().scanLater(table, laterDeletion(shares));
+    }
+
+    /** For a table that is being copied. Returns false if that must start over. */
+    public boolean deleteFromCopy(MirroredTable table, Set<Long> leaves, List<PartitionFilter.Share> shares) {
+        return waits.holder().takeFromCopy(table, leaves, laterDeletion(shares));
+    }
+
+    private StreamWaits.LaterScan laterDeletion(List<PartitionFilter.Share> shares) {
+        return (mirror, now) -> new RowScan(environment, mirror, deletions(now, shares), () -> {});
     }
 
     private List<RowScan.Part> deletions(MirroredTable table, List<PartitionFilter.Share> shares) {

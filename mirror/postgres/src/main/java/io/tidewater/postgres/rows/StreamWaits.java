@@ -4,6 +4,7 @@ import io.tidewater.base.Environment;
 import io.tidewater.postgres.schema.MirroredTable;
 import io.tidewater.scan.snapshot.Snapshot;
 import java.time.Duration;
+import java.util.Set;
 import java.util.function.BiFunction;
 
 /**
@@ -27,6 +28,9 @@ public final class StreamWaits {
 
         /** Has a scan follow the changes of a held table so far. */
         void scanLater(MirroredTable table, LaterScan scan);
+
+        /** Has a table's copy go on without the rows that these leaves had. Returns false if it cannot. */
+        boolean takeFromCopy(MirroredTable table, Set<Long> leaves, LaterScan deletion);
     }
 
     private final Environment environment;

@@ -424,7 +424,10 @@ public final class InPlaceDdl {
         }
         if (catalog.isCopying(table) || leaves.stream().anyMatch(table::lacks)) {
             catalog.folded().loseRows(table);
-            return false;
+            return catalog.isCopying(table)
+                    && PartitionFilter.of(table, leaves)
+                            .filter(shares -> stored.deleteFromCopy(table, leaves, shares))
+                            .isPresent();
         }
         if (leaves.stream().anyMatch(writtenLeaves::contains)) {
             return false;
