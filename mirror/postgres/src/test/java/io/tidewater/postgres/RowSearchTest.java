@@ -10,6 +10,8 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Optional;
 import java.util.Random;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -73,6 +75,37 @@ class RowSearchTest extends OnEachVersion {
 
         assertMirroredAs(id);
         assertThat(rig.report().gauge("row_index_loads_total")).hasValue(1);
+    }
+
+    @Test
+    void smallTablesAreIndexedWithoutRestartingTheStream() {
+        for (int n = 0; n < 20; n++) {
+            rig.sql("CREATE TABLE t%d AS SELECT n / 2 AS n FROM generate_series(1, 9) n".formatted(n));
+        }
+        rig.start();
+        var _ = rig.settled();
+        long epoch = rig.epoch();
+
+        rig.sql(IntStream.range(0, 20)
+                .mapToObj("UPDATE t%d SET n = n + 1 WHERE n < 3; DELETE FROM t%<d WHERE n = 2;"::formatted)
+                .collect(Collectors.joining()));
+
+        rig.assertMirrored();
+        assertThat(rig.epoch()).isEqualTo(epoch);
+    }
+
+    /** The first is streamed, so its rows are stored ahead of its commit. */
+    @ParameterizedTest
+    @ValueSource(ints = {50_000, 5})
+    void aSmallTablesIndexHasTheRowsOfTheTransactionThatNeedsIt(int rows) {
+        rig.sql("CREATE TABLE log AS SELECT 1 AS n");
+        rig.start();
+        int id = MirrorRig.table(rig.settled(), "log").id();
+
+        rig.sql("INSERT INTO log SELECT generate_series(1, %d); DELETE FROM log WHERE n < 3".formatted(rows));
+        rig.sql("DELETE FROM log WHERE n = 4");
+
+        assertMirroredAs(id);
     }
 
     @Test

@@ -327,10 +327,16 @@ public final class ChangeDecoder {
     }
 
     /**
-     * Indexing a table without a key takes a resume, to read its rows as of a published commit. Where that would lose much, or
-     * end in a hold anyway, the table is held or copied instead. Returns false for the copy.
+     * A table without a key is indexed from its rows as of a published commit. If the commit in hand has changed it, that takes
+     * a resume. Where that would lose much, or end in a hold anyway, the table is held or copied instead. Returns false for the copy.
      */
     private boolean mayIndex(MirroredTable table, boolean isSlow) {
+        Optional<RowScan> scan = isSlow || isRebuilding.getAsBoolean() ? Optional.empty() : search.indexing(table);
+        if (scan.isPresent()) {
+            boolean goesOn = waits.finishOrHold(table, scan.get(), RowIndex.WHY_NEEDED);
+            isDiverted = catalog.isClosed(table);
+            return goesOn || misfit(RowIndex.WHY_NEEDED);
+        }
         isDiverted = (isSlow || copier.wouldLoseMuch()) && copier.hold(table, RowIndex.WHY_NEEDED);
         return !(isRebuilding.getAsBoolean() && mirrorWriter.startIndexing(table)) || misfit(RowIndex.WHY_NEEDED);
     }

@@ -40,6 +40,9 @@ public final class MirrorWriter {
     /** The tables whose changes await the next commit. */
     private final Set<Integer> unsettled = new HashSet<>();
 
+    /** The tables without a key to which {@link Early} rows come with the next commit. */
+    private final Set<Integer> joined = new HashSet<>();
+
     private final Map<Integer, Watcher> watchers = new HashMap<>();
 
     /** For tables without a key, by id: how many commits came before it last lost rows or was closed or opened. */
@@ -170,6 +173,11 @@ public final class MirrorWriter {
         return touched.getOrDefault(schema.id(), -1L) < count;
     }
 
+    /** Whether the next commit so far leaves the rows of a table without a key as they are. */
+    boolean isSettled(TableSchema schema) {
+        return !unsettled.contains(schema.id()) && !joined.contains(schema.id()) && isUntouchedSince(schema, commits);
+    }
+
     public void watch(int tableId, Watcher watcher) {
         watchers.put(tableId, watcher);
     }
@@ -190,6 +198,7 @@ public final class MirrorWriter {
         index.committed(position);
         omittedValues.committed(position);
         unsettled.clear();
+        joined.clear();
         commits++;
     }
 
@@ -215,6 +224,7 @@ public final class MirrorWriter {
     public final class Early {
         private final long transaction;
         private final Map<Integer, TableSchema> truncated = new HashMap<>();
+        private final Set<Integer> numberedTables = new HashSet<>();
 
         private Early(long transaction) {
             this.transaction = transaction;
@@ -235,6 +245,7 @@ public final class MirrorWriter {
         /** Only inserts, if the table has no key. */
         public void row(MirroredTable table, Operation operation, byte[] row, int length) {
             if (table.schema().hasRowId()) {
+                numberedTables.add(table.id());
                 insertUnderNextId(transaction, table.schema(), row, 0, length);
             } else {
                 sink.row(transaction, table.schema(), operation, row, 0, length);
@@ -261,6 +272,7 @@ public final class MirrorWriter {
         /** Makes the rows part of the next commit. */
         public void join() {
             truncated.values().forEach(MirrorWriter.this::touch);
+            joined.addAll(numberedTables);
             sink.merge(transaction, TRANSACTION);
         }
     }

@@ -110,6 +110,17 @@ public final class RowSearch {
                 : Outcome.INDEX_NOW;
     }
 
+    /** A scan that indexes the table's rows, if the mirror has them all as they are now. */
+    public Optional<RowScan> indexing(MirroredTable table) {
+        return stored.mirror()
+                .filter(mirror -> mirrorWriter.isSettled(table.schema()) && hasWhole(mirror, table))
+                .map(mirror -> mirrorWriter.loadIndex(mirror, table));
+    }
+
+    private static boolean hasWhole(Snapshot mirror, MirroredTable table) {
+        return !table.isPartial() && mirror.tables().contains(table.schema());
+    }
+
     private boolean deleteFound(TableSchema schema, List<@Nullable Value> content) {
         if (found == null
                 || !found.schema().equals(schema)
@@ -127,9 +138,8 @@ public final class RowSearch {
         return (repaidNanos - environment.nanoTime()) / SHARE_OF_TIME
                         < waits.patience().toNanos()
                 && deleted.size() < MAX_ROWS_PER_COMMIT
-                && !table.isPartial()
                 && mirrorWriter.isUntouchedSince(table.schema(), mirrorWriter.commits())
-                && mirror.tables().contains(table.schema());
+                && hasWhole(mirror, table);
     }
 
     /** Finds each row as often as it is listed. What it has found holds even if it cannot finish. */
