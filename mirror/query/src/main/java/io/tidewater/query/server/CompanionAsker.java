@@ -182,7 +182,7 @@ final class CompanionAsker implements Asker {
         EncodedValues values = EncodedValues.ofTexts(
                 scan.parameters().types(), parameters, client.settings().zone());
         values.readTextAs(client.settings().state().inputStyle());
-        QueryRows rows = runner.run(scan, values, FeedBounds::requireOwnStart);
+        QueryRows rows = runner.runAsPart(standpoint, scan, values);
         fetchChecks.putIfAbsent(LITERAL.matcher(query).replaceAll(""), rows.checkStyle());
         settingsRead.noteAll(rows.origin().settings());
         return new Scans.Opened(rows.fields(), rows);

@@ -239,8 +239,16 @@ final class QueryRunner implements AutoCloseable {
         return run(query, parameters, _ -> {});
     }
 
+    /** Runs one of the queries that make up a statement. It must give what the rights would with which that began. */
+    QueryRows runAsPart(Standpoint of, PreparedQuery query, Values parameters) {
+        return run(query, parameters, bound -> {
+            FeedBounds.requireOwnStart(bound);
+            requireSameUnder(of.meaning().rights(), conventions.meaning(), query, bound.plan());
+        });
+    }
+
     /** @param check may refuse it, once it is bound */
-    QueryRows run(PreparedQuery query, Values parameters, Consumer<BoundQuery> check) {
+    private QueryRows run(PreparedQuery query, Values parameters, Consumer<BoundQuery> check) {
         StatementRun record = shared.activity().begin(client, query.statement());
         QueryRows rows = execute(
                 query,
@@ -578,18 +586,21 @@ final class QueryRunner implements AutoCloseable {
         Runnable stillMirrored =
                 () -> read.flatMap(at -> shared.users().access().tablesAfter(at.position()))
                         .ifPresent(present -> PastRules.requireStillMirrored(run, present));
-        Runnable stillAllowed = rights.watch(read, computed.rights(), stillMirrored, now -> {
-            if (!isSameUnder(now, computed, query, run.plan())) {
-                throw new PgException(
-                                SqlState.INSUFFICIENT_PRIVILEGE,
-                                "permission denied: a policy or role has changed since the query began")
-                        .withHint("Run it again.");
-            }
-        });
+        Runnable stillAllowed = rights.watch(
+                read, computed.rights(), stillMirrored, now -> requireSameUnder(now, computed, query, run.plan()));
         return () -> {
             style.run();
             stillAllowed.run();
         };
+    }
+
+    private void requireSameUnder(Rights others, Meaning computed, PreparedQuery query, QueryPlan plan) {
+        if (!others.equals(computed.rights()) && !isSameUnder(others, computed, query, plan)) {
+            throw new PgException(
+                            SqlState.INSUFFICIENT_PRIVILEGE,
+                            "permission denied: a policy or role has changed since the query began")
+                    .withHint("Run it again.");
+        }
     }
 
     /** Whether other rights would give the same result. It throws if they would give none. */
