@@ -155,7 +155,7 @@ public final class Verifier {
         snapshot.tables().stream()
                 .filter(table -> different.contains(name(table)))
                 .forEach(source::requireUnchanged);
-        return new Result(List.of(position), results, source.outOfReach());
+        return new Result(List.of(position), results, source.leftOut());
     }
 
     static Snapshot snapshotAt(ExactReader reader, long position) {

@@ -3,6 +3,8 @@ package io.tidewater.postgres;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tidewater.postgres.connection.SourceDatabase;
+import io.tidewater.postgres.copy.SourceDigests;
 import io.tidewater.postgres.install.Exclusions;
 import io.tidewater.postgres.install.Readiness;
 import io.tidewater.testkit.Eventually;
@@ -69,6 +71,9 @@ class OddSourceTest extends OnEachVersion {
         rig.awaitProblem(REFUSAL);
         rig.sql("UPDATE odd SET n = 2; INSERT INTO plain VALUES (2)");
         assertThat(rig.contents()).isEqualTo(Map.of("plain", List.of("1", "2")));
+        try (SourceDigests source = SourceDigests.take(rig.config(), SourceDatabase.of(rig.config()))) {
+            assertThat(source.leftOut()).singleElement().asString().contains(REFUSAL);
+        }
         assertThat(Readiness.checkAgain(rig.config())).anyMatch(line -> line.contains("public.odd (refused"));
         rig.sql("DROP EVENT TRIGGER protect");
         rig.stopCaptureButKeepItsDisk();

@@ -3,6 +3,7 @@ package io.tidewater.postgres;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.tidewater.postgres.connection.SourceDatabase;
 import io.tidewater.postgres.copy.SourceDigests;
@@ -42,6 +43,23 @@ class SourceDigestsTest extends OnEachVersion {
             assertThat(source.misdeclared(MirrorRig.table(before, "t"))).containsExactly("other", "renamed", "widened");
             assertThat(source.misdeclared(MirrorRig.table(rig.settled(), "t"))).isEmpty();
         }
+    }
+
+    @Test
+    void aTableThatNeedsAKeyForItsVirtualColumnIsNotPassedOver() {
+        assumeTrue(version >= 18);
+        rig.sql("CREATE TABLE t AS SELECT 1 AS v");
+        rig.start();
+        rig.sql("ALTER TABLE t ADD twice int GENERATED ALWAYS AS (v * 2)");
+        rig.caughtUp();
+
+        try (SourceDigests source = SourceDigests.take(rig.config(), SourceDatabase.of(rig.config()))) {
+            assertThat(source.leftOut()).singleElement().asString().contains("public.t is in need of a primary key");
+        }
+        rig.awaitProblem("public.t is in need of a primary key");
+
+        rig.sql("ALTER TABLE t ADD PRIMARY KEY (v)");
+        assertThat(rig.contents()).containsOnlyKeys("t");
     }
 
     @Test

@@ -8,6 +8,7 @@ import io.tidewater.postgres.connection.SourceConnection;
 import io.tidewater.postgres.connection.SourceConnections;
 import io.tidewater.postgres.connection.SourceDatabase;
 import io.tidewater.postgres.install.Installation;
+import io.tidewater.postgres.install.Refusals;
 import io.tidewater.postgres.read.GenerationCheck;
 import io.tidewater.postgres.read.Leaf;
 import io.tidewater.postgres.read.OwnerSession;
@@ -109,8 +110,9 @@ public final class SourceDigests implements AutoCloseable {
     }
 
     /** A sentence on each table that should be mirrored, but is left out and so has no digest. */
-    public List<String> outOfReach() {
-        return List.copyOf(Installation.outOfReach(link).values());
+    public List<String> leftOut() {
+        return Stream.concat(Refusals.sentences(link).stream(), Installation.outOfReach(link).values().stream())
+                .toList();
     }
 
     /** The names of the columns that only one side has, or that have another place or type there. */

@@ -156,7 +156,7 @@ BEGIN
   IF clash IS NOT NULL THEN
     RETURN format('in need of REPLICA IDENTITY FULL, under which %s. Give it a primary key, or exclude it', clash);
   ELSIF @mirror@.has_virtual_column(root) AND @mirror@.key(root) = '{}' THEN
-    RETURN 'without a primary key and with a virtual generated column';
+    RETURN 'in need of a primary key, since it has a virtual generated column. Give it one, or exclude it';
   ELSIF @mirror@.has_virtual_column(root) AND @mirror@.chose_full_identity(root) THEN
     RETURN 'in need of a replica identity other than FULL, under which its virtual generated column would make its updates fail. '
       || 'Set REPLICA IDENTITY DEFAULT on it and any partitions, or exclude it';
