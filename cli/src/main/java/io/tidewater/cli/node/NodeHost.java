@@ -1,5 +1,6 @@
 package io.tidewater.cli.node;
 
+import io.tidewater.base.DiskWatch;
 import io.tidewater.base.Environment;
 import io.tidewater.base.Gauges;
 import io.tidewater.base.HighestPosition;
@@ -22,6 +23,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.DoubleAccumulator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -36,6 +38,7 @@ public final class NodeHost {
     private static final int FAILED = 1;
 
     private final S3ObjectStore store;
+    private final DiskWatch disk;
 
     /** Capture keeps its own, exactly. */
     private final Optional<HighestPosition> highest;
@@ -44,6 +47,7 @@ public final class NodeHost {
 
     private NodeHost(NodeContext context) {
         store = S3ObjectStore.open(context.config());
+        disk = new DiskWatch(context.environment(), context.self().dataDir());
         highest = Set.of(Role.QUERY, Role.APPLY).contains(context.self().role())
                 ? Optional.of(new HighestPosition(context))
                 : Optional.empty();
@@ -51,6 +55,7 @@ public final class NodeHost {
 
     private void register(Metrics metrics) {
         store.register(metrics);
+        disk.start(metrics);
         highest.ifPresent(it -> it.register(metrics));
         metrics.watch(Gauges.PID, ProcessHandle.current()::pid);
         // A child that ends between two reads is missed by both, and a counter must not fall.
@@ -161,6 +166,11 @@ public final class NodeHost {
 
     private NodeReport report() {
         Node current = node;
-        return current == null ? STARTING : current.report();
+        NodeReport own = current == null ? STARTING : current.report();
+        return new NodeReport(
+                own.serving(),
+                own.leader(),
+                Stream.concat(disk.problem().stream(), own.problems().stream()).toList(),
+                own.gauges());
     }
 }

@@ -49,6 +49,8 @@ public final class Gauges {
     public static final String SHARE_CPU_SECONDS = "share_cpu_seconds_total";
     /** Every node: resident memory of the same processes, native memory included. */
     public static final String RESIDENT_BYTES = "process_resident_bytes";
+    /** Every node: see {@link DiskWatch}. */
+    public static final String DISK_SILENT_SECONDS = "disk_silent_seconds";
     /** Every client of the store: requests sent. */
     public static final String STORE_REQUESTS = "client_store_requests_total";
     /** Every client of the store: how long ago a request last succeeded. */

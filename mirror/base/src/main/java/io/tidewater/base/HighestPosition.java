@@ -8,6 +8,9 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -21,11 +24,16 @@ public final class HighestPosition {
     /** The position and its complement, since a damaged number could be any. */
     private static final int BYTES = 2 * Long.BYTES;
 
+    private static final Duration PATIENCE = Duration.ofSeconds(1);
+
+    private final Environment environment;
     private final Path file;
-    private long value;
-    private boolean hasWarned;
+    private volatile long value;
+    private volatile boolean hasWarned;
+    private CompletableFuture<Void> writing = CompletableFuture.completedFuture(null);
 
     public HighestPosition(NodeContext context) {
+        environment = context.environment();
         file = context.self()
                 .dataDir()
                 .resolve("highest-position-" + context.config().id());
@@ -53,26 +61,41 @@ public final class HighestPosition {
         return (long) Math.nextDown(gauge.doubleValue());
     }
 
-    public synchronized long value() {
+    public long value() {
         return value;
     }
 
-    public synchronized void note(long published) {
-        if (published > value) {
-            value = published;
-            try {
-                // In place, so that no crash leaves it empty.
-                Files.write(
-                        file,
-                        ByteBuffer.allocate(BYTES)
-                                .putLong(published)
-                                .putLong(~published)
-                                .array(),
-                        CREATE,
-                        WRITE);
-            } catch (IOException e) {
-                warn(e);
-            }
+    /** A disk that hangs holds up one call for a second, and no later one. */
+    public void note(long published) {
+        raise(published).ifPresent(write -> environment.await(write, PATIENCE));
+    }
+
+    /** Returns the write that it has begun. */
+    private synchronized Optional<CompletableFuture<Void>> raise(long published) {
+        if (published <= value) {
+            return Optional.empty();
+        }
+        value = published;
+        if (!writing.isDone()) {
+            return Optional.empty();
+        }
+        writing = CompletableFuture.runAsync(() -> write(value), environment.io());
+        return Optional.of(writing);
+    }
+
+    private void write(long position) {
+        try {
+            // In place, so that no crash leaves it empty.
+            Files.write(
+                    file,
+                    ByteBuffer.allocate(BYTES)
+                            .putLong(position)
+                            .putLong(~position)
+                            .array(),
+                    CREATE,
+                    WRITE);
+        } catch (IOException e) {
+            warn(e);
         }
     }
 
