@@ -1,0 +1,50 @@
+package io.tidewater.postgres;
+
+import io.tidewater.base.Environment;
+import io.tidewater.base.Position;
+import io.tidewater.scan.snapshot.ExactReader;
+import io.tidewater.scan.snapshot.Snapshot;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads the mirror at the stream's last commit, on capture's thread. Opening a reader takes about a second of requests, so one
+ * serves a burst of lookups. It is not kept for longer, since the files that it knows get replaced.
+ */
+final class RecentReader {
+    private static final Duration LIFE = Duration.ofSeconds(5);
+
+    private final Environment environment;
+    private final Supplier<ExactReader> readers;
+    private @Nullable ExactReader reader;
+    private long openedNanos;
+    private Optional<Snapshot> last = Optional.empty();
+
+    RecentReader(Environment environment, Supplier<ExactReader> readers) {
+        this.environment = environment;
+        this.readers = readers;
+    }
+
+    /** Empty if it has not been published. Positions must not fall from one call to the next. */
+    Optional<Snapshot> at(Position position) {
+        expire();
+        if (reader == null) {
+            reader = readers.get();
+            openedNanos = environment.nanoTime();
+        }
+        if (last.filter(snapshot -> snapshot.position().equals(position)).isEmpty()) {
+            last = reader.withUnverifiedAt(position, Duration.ZERO);
+        }
+        return last;
+    }
+
+    /** Frees the reader's caches once it is too old. */
+    void expire() {
+        if (reader != null && environment.nanoTime() - openedNanos > LIFE.toNanos()) {
+            reader = null;
+            last = Optional.empty();
+        }
+    }
+}
