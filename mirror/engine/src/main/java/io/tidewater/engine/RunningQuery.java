@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -85,6 +86,7 @@ public final class RunningQuery implements Cancellation {
     private @Nullable PoolOverload pools;
     private volatile Stage stage = Stage.READING;
     private volatile boolean trialOver;
+    private final HelperTime helpers = new HelperTime();
     private volatile @Nullable Halt halt;
     private volatile long enteredNanos;
     private volatile LongSupplier timeElsewhere = () -> 0;
@@ -324,6 +326,11 @@ public final class RunningQuery implements Cancellation {
         }
     }
 
+    /** Counts the tasks that these threads are given as its own work. */
+    public Executor helpedBy(Executor threads) {
+        return task -> threads.execute(() -> helpers.run(task));
+    }
+
     /** The part of {@link #workNanos} that any thread may ask for, and that grows while a heavy query runs. */
     public long nanosElsewhere() {
         return timeElsewhere.getAsLong();
@@ -331,7 +338,7 @@ public final class RunningQuery implements Cancellation {
 
     /** A clock for the query's own thread, which stands still while it waits for a place, a core or the store. */
     public long workNanos() {
-        return THREADS.getCurrentThreadCpuTime() + nanosElsewhere();
+        return THREADS.getCurrentThreadCpuTime() + nanosElsewhere() + helpers.nanos();
     }
 
     void noteSlow() {

@@ -35,7 +35,7 @@ final class LoneStreams {
     }
 
     static Helpers helpers(BoundQuery query) {
-        return new Helpers(THREADS, query.running());
+        return new Helpers(query.running().helpedBy(THREADS), query.running());
     }
 
     /** Empty unless they leave so few other rows that one thread will do for those. */
