@@ -110,6 +110,7 @@ final class LogFollower implements AutoCloseable {
     private final Standbys standbys;
     private final Receipts receipts;
     private final Supplier<ExactReader> readers;
+    private final RecentReader recentReader;
     private final SourceAuditor auditor;
     private final AccessRecorder access;
 
@@ -161,6 +162,7 @@ final class LogFollower implements AutoCloseable {
         this.copier = new Copier(context, database, catalog, mirrorWriter, housekeeper, new Published());
         this.waits = new StreamWaits(environment, context.get(Settings.SOURCE_MAX_TABLE_WAIT), copier);
         this.readers = readers;
+        this.recentReader = new RecentReader(environment, readers);
         var stored = new StoredRows(environment, mirrorWriter, waits, this::atLastCommit);
         this.ddl =
                 new InPlaceDdl(catalog, stored, new LateExclusions(catalog, receipts::link), housekeeper::announceView);
@@ -350,12 +352,13 @@ final class LogFollower implements AutoCloseable {
     private Optional<Snapshot> atLastCommit() {
 
         return stage == Stage.FOLLOWING
-                ? readers.get().withUnverifiedAt(new Position(start.positionOf(lastCommit)), Duration.ZERO)
+                ? recentReader.at(new Position(start.positionOf(lastCommit)))
                 : Optional.empty();
     }
 
     private void commit(Commit commit) {
         ddl.endTransaction().forEach(housekeeper::announce);
+        recentReader.expire();
         long end = commit.end();
         long timeMicros = commit.timeMicros();
         long previous = lastCommit;

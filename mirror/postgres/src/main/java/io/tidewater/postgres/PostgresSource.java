@@ -2,6 +2,7 @@ package io.tidewater.postgres;
 
 import static java.util.Objects.requireNonNull;
 
+import io.tidewater.base.DiskWatch;
 import io.tidewater.base.HighestPosition;
 import io.tidewater.base.NodeContext;
 import io.tidewater.base.Position;
@@ -158,7 +159,7 @@ final class PostgresSource implements ChangeSource, AutoCloseable {
         // A new copy of everything would start over at each resume, and the server may have lost its statistics.
         hints.trackedTables.addAll(
                 OmittedValues.likelyTables(lease.link(), start.recovery().isEmpty()));
-        lease.offerWhile(store::isLost);
+        lease.offerWhile(() -> store.isLost() || DiskWatch.isHung(context.metrics()));
         var recent = new RecentValues(
                 context.environment(),
                 context.self().dataDir().resolve("recent-rows"),

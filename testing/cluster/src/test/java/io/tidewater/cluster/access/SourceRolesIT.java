@@ -4,6 +4,7 @@ import static io.tidewater.cluster.TestCluster.rows;
 import static io.tidewater.cluster.TestCluster.update;
 import static io.tidewater.cluster.access.Outcomes.outcome;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidewater.cluster.TestCluster;
@@ -22,6 +23,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
@@ -398,6 +401,30 @@ class SourceRolesIT {
                     () -> outcome(mirror, "MOVE 1 IN witness").equals(DENIED));
 
             assertThat(outcome(mirror, "FETCH 1 FROM seams")).as("the next row").isEqualTo("[2]");
+        }
+    }
+
+    /** Either policy shows one row of each table, and the statement rests between its two scans. */
+    @Test
+    void aStatementOfTheCompanionReadsUnderOneVersionOfThePolicies() throws SQLException {
+        change("""
+                CREATE ROLE mixer LOGIN; CREATE TABLE heads AS SELECT generate_series(1, 2) AS id; CREATE TABLE tails AS TABLE heads;
+                ALTER TABLE heads ENABLE ROW LEVEL SECURITY; CREATE POLICY p ON heads USING (id = 1);
+                ALTER TABLE tails ENABLE ROW LEVEL SECURITY; CREATE POLICY p ON tails USING (id IN (TABLE heads));
+                GRANT SELECT ON heads, tails TO mixer""");
+        try (Connection mirror = new MirrorUser(cluster, "mixer", "--as-source").connect("live")) {
+            update(mirror, "CREATE TEMP TABLE seen (head int, rest text, tail int); INSERT INTO seen TABLE heads");
+            var altered = CompletableFuture.runAsync(
+                    () -> assertThatCode(() -> update(admin, "ALTER POLICY p ON heads USING (id = 2)"))
+                            .doesNotThrowAnyException(),
+                    CompletableFuture.delayedExecutor(1, TimeUnit.SECONDS));
+
+            String inserted =
+                    outcome(mirror, "INSERT INTO seen SELECT (TABLE heads), pg_sleep(4)::text, (TABLE tails)");
+
+            altered.join();
+            assertThat(inserted).isIn("done", DENIED);
+            assertThat(rows(mirror, "SELECT head FROM seen WHERE head <> tail")).isEmpty();
         }
     }
 
