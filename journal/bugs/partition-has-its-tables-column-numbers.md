@@ -1,11 +1,15 @@
-# The catalog gives a partition its table's numbers of columns
+# The catalog gave a partition its table's numbers of columns
 
-**Found by** a model that compared the catalog with PostgreSQL's. **It is open.**
+**Found by** a model that compared the catalog with PostgreSQL's.
 
-**How it shows.** `attnum` and `ordinal_position` differ for a partition that was attached with its columns in another order, or created after its table had dropped one. No rows are wrong, since reading the former by its name is refused.
+**How it showed.** `attnum` and `ordinal_position` differed for a partition that was attached with its columns in another order, or created after its table had dropped one. No rows were wrong.
 
-**Cause.** Capture records only whether the order differs.
+**Cause.** Capture recorded only whether the order differed.
 
-**Considered, and not built.** `partitions.sql` could list the numbers of those partitions in which they differ.
+**Fix.** Capture lists `PartitionNumbers` where they differ, as it does comments and foreign keys.
 
-**Test.** `CompanionIT.aPartitionHasItsOwnNumbersOfColumns` is marked as expected to fail.
+**Not chosen.** A further field in the table's description would show at the commit, but nodes of 0.5.0 could not read it, and existing tables would lack it.
+
+**Cost.** One more look at the catalog, which takes at most a twentieth of that connection's time.
+
+**Test.** `CompanionIT.aPartitionHasItsOwnNumbersOfColumns`.

@@ -43,6 +43,7 @@ public final class FactWriter {
                 PolledFact.comments(),
                 PolledFact.foreignKeys(),
                 PolledFact.sequences(),
+                PolledFact.partitionNumbers(),
                 PolledFact.domains(),
                 domains.fact(),
                 PolledFact.unmirroredKinds(),

@@ -7,6 +7,7 @@ import io.tidewater.table.schema.ColumnDomain;
 import io.tidewater.table.schema.Comment;
 import io.tidewater.table.schema.ForeignKey;
 import io.tidewater.table.schema.OwnedSequence;
+import io.tidewater.table.schema.PartitionNumbers;
 import io.tidewater.table.schema.SourceDomain;
 import io.tidewater.table.schema.SourceNames;
 import io.tidewater.table.schema.SourceRoutine;
@@ -90,6 +91,22 @@ final class PolledFact implements Fact {
                   JOIN pg_depend ON (classid, objid, refclassid) = (c.tableoid, c.oid, c.tableoid)
                 WHERE CASE WHEN relkind = 'S' THEN refobjsubid NOT IN (SELECT (hidden).number FROM @mirror@.hidden_columns(refobjid) WHERE NOT allowed) END
                 GROUP BY refobjid HAVING @mirror@.obstacle(min(refobjid)) IS NULL""");
+    }
+
+    /** Each {@link PartitionNumbers}. */
+    static Fact partitionNumbers() {
+        return new PolledFact(PartitionNumbers.TOPIC, """
+                WITH differing AS MATERIALIZED (
+                  SELECT c.oid, root.oid AS root, shifts FROM pg_class c JOIN pg_class root ON root.oid = pg_partition_root(c.oid), LATERAL (
+                    SELECT json_object_agg(number, shift ORDER BY number) FROM (
+                      SELECT number, shift, lag(shift, 1, 0) OVER (ORDER BY number) AS before FROM (
+                        SELECT whole.attnum::int, (own.attnum - whole.attnum)::int
+                        FROM pg_attribute whole JOIN pg_attribute own ON own.attrelid = c.oid AND own.attname = whole.attname
+                        WHERE whole.attrelid = root.oid AND whole.attnum > 0 AND NOT whole.attisdropped
+                        UNION ALL SELECT root.relnatts + 1, c.relnatts - root.relnatts) columns(number, shift)) steps
+                    WHERE shift <> before) changes(shifts)
+                  WHERE c.relispartition AND c.relkind IN ('r', 'p') AND shifts IS NOT NULL)
+                SELECT oid::text, json_build_object('shifts', shifts)::text FROM differing WHERE @mirror@.obstacle(root) IS NULL""");
     }
 
     /** Each {@link ColumnDomain} of what is mirrored. The triggers announce nothing when a domain is altered. */

@@ -225,14 +225,7 @@ public final class CatalogRows {
         Map<String, String> facts =
                 new HashMap<>(Map.of("relispartition", "true", "relkind", source.leaf() ? "r" : "p"));
         source.bound().ifPresent(bound -> facts.put("relpartbound", bound));
-        return new Entry(
-                partition.oid(),
-                source.namespace(),
-                source.name(),
-                'r',
-                false,
-                () -> CatalogColumn.of(partition.table()),
-                facts);
+        return new Entry(partition.oid(), source.namespace(), source.name(), 'r', false, partition::columns, facts);
     }
 
     /** Of the tables and views that are listed. */

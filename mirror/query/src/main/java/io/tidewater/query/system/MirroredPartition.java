@@ -9,6 +9,7 @@ import io.tidewater.pgsql.lexer.Quoting;
 import io.tidewater.pgsql.lexer.TokenCursor;
 import io.tidewater.table.access.Rights;
 import io.tidewater.table.schema.Attributes;
+import io.tidewater.table.schema.PartitionNumbers;
 import io.tidewater.table.schema.SourceView;
 import io.tidewater.table.schema.TablePartition;
 import io.tidewater.table.schema.TableSchema;
@@ -17,6 +18,8 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -25,7 +28,8 @@ import java.util.stream.Stream;
  *
  * @param family all the table's partitions, by their oids at the source
  */
-record MirroredPartition(TableSchema table, TablePartition source, Map<Long, TablePartition> family) {
+record MirroredPartition(
+        TableSchema table, TablePartition source, Map<Long, TablePartition> family, Attributes database) {
     /** Between the ids of generated columns and those of policies. */
     private static final long FIRST_OID = 9L << 28;
 
@@ -42,7 +46,7 @@ record MirroredPartition(TableSchema table, TablePartition source, Map<Long, Tab
             family.values()
                     .forEach(each -> all.put(
                             new QualifiedName(each.namespace(), each.name()),
-                            new MirroredPartition(table, each, family)));
+                            new MirroredPartition(table, each, family, database)));
         }
         return all;
     }
@@ -51,11 +55,26 @@ record MirroredPartition(TableSchema table, TablePartition source, Map<Long, Tab
         return FIRST_OID + source.oid() % OIDS;
     }
 
+    /** By its own numbers. */
+    NavigableMap<Integer, CatalogColumn> columns() {
+        PartitionNumbers own = PartitionNumbers.of(database, source.oid());
+        NavigableMap<Integer, CatalogColumn> columns = new TreeMap<>();
+        CatalogColumn.of(table).forEach((number, column) -> columns.put(own.ofColumn(number), column));
+        return columns;
+    }
+
+    /** The columns that its parent is partitioned by, by the parent's numbers. */
+    List<Integer> keyOfParent() {
+        return source.columns().stream()
+                .map(PartitionNumbers.of(database, source.parent())::ofColumn)
+                .toList();
+    }
+
     /** Itself, and then each partition that it is part of. */
     List<MirroredPartition> line() {
         List<MirroredPartition> line = new ArrayList<>();
         for (TablePartition level = source; level != null; level = family.get(level.parent())) {
-            line.add(new MirroredPartition(table, level, family));
+            line.add(new MirroredPartition(table, level, family, database));
         }
         return line;
     }

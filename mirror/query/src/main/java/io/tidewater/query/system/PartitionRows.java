@@ -57,7 +57,8 @@ record PartitionRows(List<MirroredPartition> partitions) {
                     .map(bound -> STRATEGIES.get(bound.replaceFirst("(?s) \\(.*", "")))
                     .ifPresent(strategy -> keys.computeIfAbsent(
                             ancestors(partition).get(1),
-                            _ -> new Key(strategy, numbers, CatalogRows.names(partition.table(), numbers))));
+                            _ -> new Key(
+                                    strategy, partition.keyOfParent(), CatalogRows.names(partition.table(), numbers))));
         }
         return keys;
     }

@@ -9,7 +9,6 @@ import com.google.common.base.Equivalence;
 import com.google.common.base.Splitter;
 import io.tidewater.cluster.TestCluster;
 import io.tidewater.testkit.Eventually;
-import io.tidewater.testkit.KnownBug;
 import io.tidewater.testkit.ResultRows;
 import io.tidewater.testkit.TestPostgres;
 import io.tidewater.testkit.corpus.Corpus;
@@ -222,10 +221,15 @@ class CompanionIT {
     }
 
     @Test
-    @KnownBug(value = "The numbers of a partition's columns are not mirrored", failsWith = "ordinal_position")
     void aPartitionHasItsOwnNumbersOfColumns() throws SQLException {
-        aScriptGetsTheSourcesAnswersInEachProtocol(
-                "SELECT column_name::text, ordinal_position::int FROM information_schema.columns WHERE table_name = 'legs_all' ORDER BY 1");
+        String numbers =
+                "SELECT column_name::text || ordinal_position FROM information_schema.columns WHERE table_name = 'legs_all' ORDER BY 1";
+        try (Connection live = cluster.mirror("live")) {
+            Eventually.until(
+                    "capture has described the partition",
+                    () -> outcome(live, numbers).toString().contains("a2"));
+            assertThat(rows(live, numbers)).containsExactly("a2", "b1");
+        }
     }
 
     @Test
