@@ -24,8 +24,13 @@ class LoaderIT {
     void theBenchmarksLoadOutlastsAChangeOfLeader(@TempDir Path dir) throws Exception {
         var workload = new Workload(1, 100, 0, 500_000, TABLES, Set.of(), Duration.ofMinutes(1));
         var facts = new Facts(workload);
-        try (TestCluster cluster =
-                TestCluster.up(dir, "--store-nodes=1", "--apply-nodes=1", "--query-nodes=1", "--store-latency=none")) {
+        try (TestCluster cluster = TestCluster.up(
+                dir,
+                "--store-nodes=1",
+                "--source-nodes=3",
+                "--apply-nodes=1",
+                "--query-nodes=1",
+                "--store-latency=none")) {
             var load = new FutureTask<>(() -> Loader.load(new BenchedCluster(cluster.local()), workload, facts));
             Thread.ofPlatform().daemon().start(load);
             String leader =
