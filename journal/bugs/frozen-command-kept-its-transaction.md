@@ -1,6 +1,6 @@
 # A frozen command kept its transaction and locks
 
-**Found by** a tester (a model), reading [the fix for a paused capture node](paused-capture-kept-a-queued-lock.md).
+**Found by** a tester (a model), reading [the fix for a paused capture node](paused-capture-kept-a-queued-lock.md). Another then showed it on real clusters: a paused audit held log and vacuum after a takeover, and a paused `check` held the slot until the guard refused writes.
 
 **How it showed.** `postgres install`, `uninstall`, `check` or `verify` was suspended, or lost its link. Its session stayed idle in a transaction without limit. `verify` held vacuum back, and the others held locks on Tidewater's own tables, for which the application's DDL waited.
 

@@ -184,6 +184,19 @@ class InstallationTest extends OnEachVersion {
     }
 
     @Test
+    void uninstallingRestoresTheIdentityOfATableThatAnExtensionHasAdopted() throws Exception {
+        rig.sql("CREATE TABLE adopted (n int); CREATE EXTENSION citext");
+        rig.start();
+        rig.stopCapture();
+        rig.sql("ALTER EXTENSION citext ADD TABLE adopted");
+        try (SourceConnection link = SourceDatabase.of(rig.config()).connect()) {
+            Installation.uninstall(link, _ -> {});
+        }
+        assertThat(rig.query("SELECT relreplident FROM pg_class WHERE relname = 'adopted'"))
+                .containsExactly("d");
+    }
+
+    @Test
     void ddlThatRunsDuringAnUninstallSucceeds() {
         var done = new AtomicBoolean();
         List<CompletableFuture<Void>> sessions = Stream.generate(() -> CompletableFuture.runAsync(

@@ -307,15 +307,24 @@ public final class Installation {
                 () -> onWait.accept(Announcer.name(link, table)));
     }
 
-    /** For each table that is out of reach and still has the replica identity that it was given, the statement that undoes that. */
-    private static List<String> unrestorable(SourceConnection link) {
+    /** For each table, in or out of reach, that still has the replica identity that it was given, the statement that undoes that. */
+    private static List<String> unrestored(SourceConnection link, boolean inReach) {
         return link.query("""
                 SELECT format('ALTER TABLE %s REPLICA IDENTITY %s;', c.oid::regclass,
                   CASE own WHEN 'i' THEN format('USING INDEX %I', own_index) WHEN 'n' THEN 'NOTHING' ELSE 'DEFAULT' END)
-                FROM (SELECT * FROM pg_class WHERE CASE WHEN relkind = 'r' AND oid >= 16384 THEN NOT @mirror@.owns(oid) END) c,
+                FROM (SELECT * FROM pg_class WHERE CASE WHEN relkind = 'r' AND oid >= 16384 THEN @mirror@.owns(oid) = ? END) c,
                   @mirror@.own_identity(ROW(c.*)::pg_class, @mirror@.note(c.oid))
                 WHERE own <> relreplident ORDER BY 1
-                """, row -> row.getString(1));
+                """, row -> row.getString(1), inReach);
+    }
+
+    /** Only once the publication has gone, which would refuse the updates of a table without an identity. */
+    private static void restoreIdentity(SourceConnection link, String statement, Consumer<String> tell) {
+        try {
+            link.run(SHORT_LOCK_WAITS + "; " + statement);
+        } catch (DatabaseException _) {
+            tell.accept("A table cannot be altered now, and keeps its replica identity. Later, run: " + statement);
+        }
     }
 
     /**
@@ -354,7 +363,9 @@ public final class Installation {
                     setLabel(link, LEAVING);
                 }));
         tables(link).forEach(table -> prepare(link, table, onWait));
-        unrestorable(link)
+        // Such as a table that an extension has adopted, or a partition that is half detached.
+        List<String> passedOver = unrestored(link, true);
+        unrestored(link, false)
                 .forEach(statement -> tell.accept(
                         "A table is out of reach, and keeps its replica identity. As its owner, run: " + statement));
         // A trigger that has fired, or that a transaction has yet to hear is gone, must still find its tables.
@@ -369,6 +380,7 @@ public final class Installation {
                     DROP PUBLICATION IF EXISTS @mirror@;
                     DROP SCHEMA @mirror@ CASCADE"""));
         });
+        passedOver.forEach(statement -> restoreIdentity(link, statement, tell));
         return true;
     }
 
