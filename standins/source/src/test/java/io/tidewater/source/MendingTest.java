@@ -85,14 +85,11 @@ class MendingTest {
             }
             source.awaitCaptured();
             source.stop(node);
-            source.bucket.keys().stream()
-                    .filter(key -> switch (loss) {
-                        case EMPTIED -> true;
-                        case OLDER -> !backup.contains(key);
-                        case GAP_IN_THE_METALOG -> key.equals("metalog/%020d".formatted(2));
-                    })
-                    .toList()
-                    .forEach(source.bucket::delete);
+            source.lose(key -> switch (loss) {
+                case EMPTIED -> true;
+                case OLDER -> !backup.contains(key);
+                case GAP_IN_THE_METALOG -> key.equals("metalog/%020d".formatted(2));
+            });
 
             holdCopies(source);
             source.start(node);

@@ -21,14 +21,15 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /** Source nodes in this process, with real sockets and disks, capturing into a store in memory. */
 final class TestSource implements AutoCloseable {
-    final MemoryStore bucket = new MemoryStore();
+    volatile MemoryStore bucket = new MemoryStore();
     final ClusterConfig config;
     private final BaseRows baseRows;
-    private final FaultyStore store = new FaultyStore(bucket);
+    private FaultyStore store = new FaultyStore(bucket);
     private final Map<NodeSpec, FaultyStore> routes = new ConcurrentHashMap<>();
     private final Map<NodeSpec, Node> running = new ConcurrentHashMap<>();
 
@@ -73,6 +74,19 @@ final class TestSource implements AutoCloseable {
 
     void stop(NodeSpec node) {
         running.remove(node).close();
+    }
+
+    /** Moves the other objects to a new bucket, since a node that has stopped within this process may still have a write under way. */
+    void lose(Predicate<String> keys) {
+        MemoryStore old = bucket;
+        bucket = new MemoryStore();
+        for (String key : List.copyOf(old.keys())) {
+            if (!keys.test(key)) {
+                var _ = old.get(key).map(bytes -> bucket.create(key, bytes));
+            }
+        }
+        store = new FaultyStore(bucket);
+        routes.clear();
     }
 
     void setStoreReachable(boolean reachable) {
