@@ -8,7 +8,7 @@
 
 **Fix.** A bookmark leaves out the progress of a copy that has been replaced.
 
-**Test.** `CopyUnderFaultsTest.aRefillThatUnseenDdlRestartsLeavesNoProgressToResumeFrom`. Without the fix it fails only when that commit ends its batch, as it did in one of two runs.
+**Test.** `CopyUnderFaultsTest.aRefillThatUnseenDdlRestartsLeavesNoProgressToResumeFrom`. Without the fix it fails only when that commit ends its batch, as about every other one does. So it restarts the refill four times on each version.
 
 **Cost.** None.
 

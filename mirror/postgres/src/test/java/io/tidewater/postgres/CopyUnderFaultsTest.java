@@ -10,6 +10,7 @@ import io.tidewater.scan.snapshot.Snapshot;
 import io.tidewater.table.metalog.Metalog;
 import io.tidewater.table.metalog.MetalogEntry;
 import io.tidewater.table.schema.Refill;
+import io.tidewater.table.schema.TableSchema;
 import io.tidewater.testkit.Eventually;
 import io.tidewater.testkit.Slow;
 import java.io.IOException;
@@ -17,7 +18,6 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
-import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
@@ -45,35 +45,43 @@ class CopyUnderFaultsTest extends OnEachVersion {
         CopyGate gate = rig.holdCopy("t", Long.MAX_VALUE);
         rig.start();
         rig.settled();
-        gate.moveTo(1);
-        rig.sql("ALTER TYPE pair ADD ATTRIBUTE b int");
-        rig.awaitCopiedRows(1);
         gate.moveTo(0);
-        var first = refillOfT(rig.published());
-        Chain metalog =
-                Metalog.chain(rig.store, Environment.SYSTEM, rig.config().id());
-        LogSlot next = metalog.head().orElseThrow().slot().next();
+        rig.sql("ALTER TYPE pair ADD ATTRIBUTE b int");
 
-        rig.unannounced("ALTER TYPE pair ADD ATTRIBUTE c int");
-        Eventually.until(
-                "the refill starts again", () -> !refillOfT(rig.published()).equals(first));
+        // Only a commit that ends its batch records progress, as about every other one does.
+        for (int round = 0; round < 4; round++) {
+            gate.moveTo(1);
+            rig.awaitCopiedRows(1);
+            gate.moveTo(0);
+            var first = refillOfT(rig.published());
+            Chain metalog =
+                    Metalog.chain(rig.store, Environment.SYSTEM, rig.config().id());
+            LogSlot next = metalog.head().orElseThrow().slot().next();
 
-        assertThat(metalog.read(next, 10_000))
-                .map(entry -> MetalogEntry.decode(entry.payload()))
-                .filteredOn(entry -> !refillOfT(
-                                rig.reader().at(entry.through(), Duration.ZERO).orElseThrow())
-                        .equals(first))
-                .isNotEmpty()
-                .flatMap(entry -> Bookmark.of(entry.cursor().orElseThrow()).copies())
-                .isEmpty();
-        rig.stopCapture();
+            rig.unannounced("ALTER TYPE pair ADD ATTRIBUTE c%d int".formatted(round));
+            Eventually.until(
+                    "the refill starts again", () -> !refillOfT(rig.published()).equals(first));
+
+            assertThat(metalog.read(next, 10_000))
+                    .map(entry -> MetalogEntry.decode(entry.payload()))
+                    .filteredOn(entry -> !refillOfT(rig.reader()
+                                    .at(entry.through(), Duration.ZERO)
+                                    .orElseThrow())
+                            .equals(first))
+                    .isNotEmpty()
+                    .flatMap(entry -> Bookmark.of(entry.cursor().orElseThrow()).copies())
+                    .isEmpty();
+            rig.stopCapture();
+            rig.startCapture();
+        }
         gate.open();
-        rig.startCapture();
         rig.assertMirrored();
     }
 
-    private static Optional<Integer> refillOfT(Snapshot snapshot) {
-        return Refill.since(MirrorRig.table(snapshot, "t").columns().getLast());
+    /** Tells one reading of the table from the next, be that a refill or a whole copy. */
+    private static String refillOfT(Snapshot snapshot) {
+        TableSchema table = MirrorRig.table(snapshot, "t");
+        return table.id() + " " + Refill.since(table.columns().getLast());
     }
 
     static LongStream seeds() {
