@@ -3,8 +3,14 @@ package io.tidewater.postgres;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import io.tidewater.base.Environment;
+import io.tidewater.log.Chain;
+import io.tidewater.log.LogSlot;
 import io.tidewater.postgres.connection.SourceDatabase;
 import io.tidewater.scan.snapshot.Snapshot;
+import io.tidewater.table.metalog.Metalog;
+import io.tidewater.table.metalog.MetalogEntry;
+import io.tidewater.table.metalog.SchemaChange;
 import io.tidewater.table.schema.Column;
 import io.tidewater.table.schema.SourceView;
 import io.tidewater.table.schema.TableSchema;
@@ -408,6 +414,26 @@ class OverlappingDdlTest extends OnEachVersion {
         rig.settled();
 
         assertThat(rig.history()).as("the history").isEqualTo(history);
+    }
+
+    @Test
+    @KnownBug(value = "Rows of the transaction itself cannot be moved to the name's feed", failsWith = "is copied")
+    void aTableThatIsWrittenAndThenTakesAnothersNameStaysOpen() {
+        rig.sql(
+                "CREATE TABLE t (id int PRIMARY KEY); CREATE TABLE next (id int PRIMARY KEY); INSERT INTO next VALUES (1)");
+        rig.start();
+        rig.settled();
+        Chain metalog =
+                Metalog.chain(rig.store, Environment.SYSTEM, rig.config().id());
+        LogSlot first = metalog.head().orElseThrow().slot().next();
+
+        rig.sql("BEGIN; INSERT INTO next VALUES (2); DROP TABLE t; ALTER TABLE next RENAME TO t; COMMIT");
+        rig.settled();
+
+        assertThat(metalog.read(first, 10_000))
+                .flatMap(entry -> MetalogEntry.decode(entry.payload()).schemaChanges())
+                .withFailMessage("t is copied")
+                .noneMatch(SchemaChange.Copying.class::isInstance);
     }
 
     /** Without a snapshot, for which the application's concurrent builds of indexes would wait. */

@@ -8,6 +8,7 @@ import io.tidewater.table.schema.Column;
 import io.tidewater.table.schema.Refill;
 import io.tidewater.table.schema.SourceZones;
 import io.tidewater.table.schema.Value;
+import io.tidewater.testkit.KnownBug;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -121,6 +122,15 @@ class SchemaPlannerTest {
 
         assertThat(plan(mirrored(KEYED), wider, circumstances)).isInstanceOf(SchemaPlan.Keep.class);
         assertReplaced(plan(mirrored(KEYED), described(table(List.of(OID), ID), Set.of()), circumstances), cause);
+    }
+
+    @Test
+    @KnownBug(value = "Capture's index of a table's rows holds only for the same columns", failsWith = "indexed")
+    void anIndexedTableTakesANewColumnWithoutACopy() {
+        SourceTable wider =
+                table(List.of(OID), ID, N, column(3, "added", INT4, -1)).withKey(List.of());
+
+        kept(plan(mirrored(KEYLESS), described(wider, Set.of()), new Circumstances(false, true, Set.of(), Set.of())));
     }
 
     @ParameterizedTest
