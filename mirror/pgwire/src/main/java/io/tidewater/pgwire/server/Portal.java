@@ -184,10 +184,15 @@ final class Portal {
 
     /** A savepoint may keep the portal, but rows that it has taken and not delivered are gone. */
     void fail() {
-        spent = true;
         if (rows != null) {
             rows.fail();
         }
+        abandon();
+    }
+
+    /** Another statement has failed. No rows were lost here, so a cursor that it reads from can go on. */
+    void abandon() {
+        spent = true;
         closeRows();
     }
 

@@ -242,7 +242,7 @@ final class StatementNamespace {
     /** The named ones can still be described until their failed block ends. */
     void failPortals() {
         unnamed.close();
-        portals.values().forEach(Portal::fail);
+        portals.values().forEach(Portal::abandon);
     }
 
     void closePortals() {
