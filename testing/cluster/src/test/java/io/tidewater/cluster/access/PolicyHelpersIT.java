@@ -26,6 +26,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -41,6 +42,8 @@ import org.junit.jupiter.params.provider.MethodSource;
 /** A policy's function in PL/pgSQL gives PostgreSQL's rows and errors, or is refused. */
 class PolicyHelpersIT {
     private static final int HELPERS_PER_SEED = 25;
+    private static final Pattern LISTED_REFUSAL =
+            Pattern.compile("it catches errors that depend on rows|catching an error of an expression that reads rows");
     private static final AtomicInteger TABLES = new AtomicInteger();
 
     @TempDir
@@ -102,6 +105,8 @@ class PolicyHelpersIT {
                 .isEmpty();
         List<Answer> refusals =
                 readings.stream().filter(Reading::isRefused).map(Reading::given).toList();
+        assertThat(refusals)
+                .allMatch(refusal -> LISTED_REFUSAL.matcher(refusal.toString()).find());
         assertThat(refusals.size()).as("%s", Set.copyOf(refusals)).isLessThan(readings.size() / 4);
         assertThat(readings.stream().filter(Reading::hasAnotherError).count()).isLessThan(readings.size() / 10);
     }

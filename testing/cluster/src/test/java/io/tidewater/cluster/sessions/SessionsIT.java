@@ -40,7 +40,15 @@ class SessionsIT {
 
     private static final int STEPS = 50;
     private static final Pattern USES_OLD_PORTAL = Pattern.compile("> (describe P|execute) -.*");
-    private static final Set<String> PORTAL_ERRORS = Set.of("error 08P01", "error 34000", "error 42P03", "error 55000");
+    private static final int VERSION = Integer.getInteger("sessions.postgres", 15);
+
+    /** PostgreSQL's error and the mirror's, where both apply: to a write of a missing table, and to a portal with two faults. */
+    private static final Set<List<String>> EITHER_ERROR = Set.of(
+            List.of("error 42P01", "error 25006"),
+            List.of("error 34000", "error 55000"),
+            List.of("error 25P02", "error 34000"),
+            List.of("error 08P01", "error 42P03"));
+
     private static final List<String> REPORTED =
             List.of("TimeZone", "DateStyle", "IntervalStyle", "client_encoding", "application_name");
 
@@ -75,11 +83,8 @@ class SessionsIT {
 
     @BeforeAll
     static void up() throws SQLException {
-        postgres = TestPostgres.start(
-                Integer.getInteger("sessions.postgres", 15),
-                "jit = off",
-                "app.stage = 'prod'",
-                "app.key = 'kept out of the database'");
+        postgres =
+                TestPostgres.start(VERSION, "jit = off", "app.stage = 'prod'", "app.key = 'kept out of the database'");
         try (Connection source = postgres.connect(MIRRORED)) {
             for (String statement : lines("schema.sql").toList()) {
                 Corpus.execute(source, statement);
@@ -166,16 +171,15 @@ class SessionsIT {
             String step = steps.draw(kind + "_opening");
             boolean failed = false;
             for (int number = 0; number < STEPS; number++) {
-                if (failed && USES_OLD_PORTAL.matcher(step).matches()) {
-                    return number; // PostgreSQL may have kept that of a simple query which failed, and 18 can crash on
-                    // it.
+                if (VERSION == 18 && failed && USES_OLD_PORTAL.matcher(step).matches()) {
+                    return number; // It can crash on the portal of a simple query that failed.
                 }
                 List<String> expected = withParameters(both.source, step);
                 List<String> actual = withParameters(both.mirror, step);
                 taken.add(step + "    -- " + expected);
                 if (failed && step.contains("AND CHAIN")) {
                     return number; // Against its manual, PostgreSQL then forgets the block's mode.
-                } else if (!areAlike(expected, actual, failed)) {
+                } else if (!areAlike(expected, actual)) {
                     if (!actual.contains("error 0A000") && !failsOnlyInPostgres(step, expected)) {
                         differences.add("Seed %d:%n  %s%n  but the mirror replies %s"
                                 .formatted(seed, String.join("\n  ", taken), actual));
@@ -208,16 +212,12 @@ class SessionsIT {
         return replies;
     }
 
-    /** The mirror refuses a write without looking for its table, and there may be several reasons to refuse a portal, or a step in a failed block. */
-    private static boolean areAlike(List<String> expected, List<String> actual, boolean inFailedBlock) {
+    private static boolean areAlike(List<String> expected, List<String> actual) {
         return expected.size() == actual.size()
                 && Streams.zip(
                                 expected.stream(),
                                 actual.stream(),
-                                (theirs, ours) -> theirs.equals(ours)
-                                        || (theirs.equals("error 42P01") && ours.equals("error 25006"))
-                                        || PORTAL_ERRORS.containsAll(List.of(theirs, ours))
-                                        || (inFailedBlock && theirs.startsWith("error") && ours.startsWith("error")))
+                                (theirs, ours) -> theirs.equals(ours) || EITHER_ERROR.contains(List.of(theirs, ours)))
                         .allMatch(Boolean::booleanValue);
     }
 
