@@ -7,7 +7,7 @@ A model that wrote none of these changes judged each one, by its history and by 
 | test | what was loose | now |
 |---|---|---|
 | `GuardTest` | An idle transaction was refused at four times the bound. | [The product was wrong](bugs/idle-transaction-held-log-without-bound.md). Another test there awaits the slot's release, and not only its confirmation, before it writes again. |
-| `FuzzIT` | The companion hid errors of the dialect, and the judge's excuse held for any query. | [Two passes](bugs/fuzz-ran-without-the-companion.md), under the optimizing compiler. The first showed no hidden error. |
+| `FuzzIT` | The companion hid errors of the dialect, and the judge's excuse held for any query. | [Two passes](bugs/fuzz-ran-without-the-companion.md). The first showed no hidden error. |
 | `RowSecurityTest` | It turned DuckDB's `join_filter_pushdown` off. | It runs the optimizers that ship. Its first form was wrong: DuckDB 1.5.6 hands a join's bounds across `OFFSET` to a table of its own, and loses a row. It hands none to a materialized scan or to a real one. |
 | `SeededMigrationsTest` | Under the default wait, a slow machine held tables, and those were not compared. | The long wait is back on both versions. The default one is a further test. |
 | `SessionsIT` | Any error stood for any other in a failed block, and so did four errors of portals. A session ended before it reused a portal there. | Four pairs of errors are allowed, where both apply. Only on version 18, which can crash, does a session end early. Further seeds showed [a bug](bugs/failed-block-spoiled-a-held-cursor.md). |
@@ -27,7 +27,7 @@ A model that wrote none of these changes judged each one, by its history and by 
 | The demo's load in `ArchiveIT` tries again. | The test was not changed, and a client must expect a change of leader. Why the leader changed with no fault is still unknown. |
 | The simulation shortens the store's delay for one kind of host. | That host has neither threads nor a cache of keys, so it sends one by one what a node sends together. Hosts with threads keep the delay. This was judged by reading. |
 
-Most cluster tests still use the quick compiler, and most tests of `postgres` a long `source.max_table_wait`.
+Most cluster tests still use the quick compiler, and most tests of `postgres` a long `source.max_table_wait`. `FuzzIT` passed once under the optimizing compiler, but took twice as long on a busier machine, so that was not kept.
 
 ## Pages that contradicted each other
 

@@ -7,11 +7,9 @@ import org.junit.jupiter.api.extension.ExtensionContext;
 
 /**
  * Gives the nodes of a test class only Java's quick compiler, which halves the processor time of a cluster that lives for a
- * minute. The tests of faults keep the options that are shipped, and so do those with the tag {@link #AS_SHIPPED}. JUnit finds it as a service, and runs one class at a time.
+ * minute. The tests of faults keep the options that are shipped. JUnit finds it as a service, and runs one class at a time.
  */
 public final class NodeCompiler implements BeforeAllCallback {
-    public static final String AS_SHIPPED = "as-shipped";
-
     /** That compiler alone would get a fifth of the usual room for code. */
     private static final String QUICK = "-XX:TieredStopAtLevel=1 -XX:ReservedCodeCacheSize=240m";
 
@@ -24,11 +22,10 @@ public final class NodeCompiler implements BeforeAllCallback {
 
     @Override
     public void beforeAll(ExtensionContext context) {
-        choose(context.getRequiredTestClass().getPackageName().endsWith(".faults")
-                || context.getTags().contains(AS_SHIPPED));
+        chooseFor(context.getRequiredTestClass());
     }
 
-    private static void choose(boolean asShipped) {
-        variables = asShipped ? Map.of() : Map.of(JavaOptions.OWN_OPTIONS, QUICK);
+    private static void chooseFor(Class<?> test) {
+        variables = test.getPackageName().endsWith(".faults") ? Map.of() : Map.of(JavaOptions.OWN_OPTIONS, QUICK);
     }
 }

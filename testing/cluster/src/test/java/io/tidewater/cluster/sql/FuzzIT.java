@@ -3,7 +3,6 @@ package io.tidewater.cluster.sql;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.cluster.MirroredPostgres;
-import io.tidewater.cluster.NodeCompiler;
 import io.tidewater.testkit.QueryExecutor;
 import io.tidewater.testkit.corpus.Answer;
 import io.tidewater.testkit.corpus.Corpus;
@@ -18,12 +17,10 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Generated queries get PostgreSQL's answers from a running cluster. {@code scripts/fuzz} runs other seeds. */
-@Tag(NodeCompiler.AS_SHIPPED)
 class FuzzIT {
     private static final String LOCALE = System.getProperty("fuzz.locale", "C");
     private static final List<Campaign> CAMPAIGNS = System.getProperty("fuzz.kind") == null
