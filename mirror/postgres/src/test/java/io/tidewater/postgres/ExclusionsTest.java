@@ -53,6 +53,7 @@ class ExclusionsTest extends OnEachVersion {
 
         rig.stopCapture();
         rig.set("source.exclude_columns", "");
+        rig.set("source.revision", "2");
         rig.set("source.exclude_tables", "mine,tokens");
         rig.startCapture();
         Eventually.until(

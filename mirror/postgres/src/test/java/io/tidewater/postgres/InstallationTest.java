@@ -440,6 +440,7 @@ class InstallationTest extends OnEachVersion {
         rig.start();
         rig.stopCapture();
         rig.set("source.exclude_tables", "");
+        rig.set("source.revision", "2");
         try (Connection writer = rig.connect()) {
             writer.createStatement().execute("BEGIN; INSERT INTO t VALUES (1)");
             rig.startCapture();

@@ -337,16 +337,15 @@ class LastingExclusionsTest extends OnEachVersion {
                     .asString()
                     .contains(hasRecord ? ": public.users.legacy." : ": public.users.id, public.users.legacy.");
 
-            // Without a record, there may have been a file from before the exclusion.
             String excluded = rig.config().get(Settings.SOURCE_EXCLUDE_COLUMNS);
             rig.set("source.exclude_columns", "");
             assertThat(
                             catchThrowable(() -> ChoiceHistory.inDatabase(link).refuseOldFile(rig.config()))
                                     instanceof UserError)
                     .as("a file without the exclusion is refused")
-                    .isEqualTo(!hasRecord);
+                    .isTrue();
 
-            // Or one with a pattern that has been removed since.
+            // Without a record, there may have been a file with a pattern that has been removed since.
             rig.set("source.exclude_columns", excluded);
             rig.set("source.allow_columns", "users.legacy");
             assertThat(
@@ -558,6 +557,7 @@ class LastingExclusionsTest extends OnEachVersion {
         rig.set("source.exclude_columns", "users.ssn");
         rig.start();
         rig.set("source.exclude_columns", "");
+        rig.set("source.revision", "2");
         rig.install();
 
         rig.awaitProblem("Restart it");
@@ -578,6 +578,7 @@ class LastingExclusionsTest extends OnEachVersion {
             Eventually.until("it stands by", () -> catchThrowable(resume) != null && second.isStandingBy());
             rig.stopCapture();
             rig.set("source.exclude_columns", "");
+            rig.set("source.revision", "2");
             rig.install();
 
             Eventually.until("it has the lease", () -> catchThrowable(resume) == null || !second.isStandingBy());

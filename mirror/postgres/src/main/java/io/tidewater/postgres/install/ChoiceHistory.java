@@ -18,6 +18,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Keeps an old copy of the cluster's file from letting in what has since been left out. Such a copy is the very file of
@@ -32,6 +33,9 @@ public record ChoiceHistory(
         Attributes present, List<Attributes> all, BiFunction<Setting<String>, String, List<String>> keptOut) {
     /** Stands for the choices that versions up to 0.3.0 replaced without a record. Their files have no revision. */
     static final Attributes UNKNOWN = Attributes.of(Map.of("unknown", "true"));
+
+    private static final List<Setting<String>> EXCLUSIONS =
+            List.of(Settings.SOURCE_EXCLUDE_TABLES, Settings.SOURCE_EXCLUDE_COLUMNS);
 
     private static final ChoiceHistory NONE = new ChoiceHistory(Attributes.NONE, List.of(), (_, _) -> List.of());
 
@@ -115,8 +119,16 @@ public record ChoiceHistory(
         }
         Set<String> undone = openings(Exclusions.choice(config));
         if (Exclusions.choice(config).get(Settings.SOURCE_REVISION.name()).isPresent() || !all.contains(UNKNOWN)) {
-            undone.retainAll(
-                    all.stream().flatMap(choice -> openings(choice).stream()).collect(Collectors.toSet()));
+            // A file that has lost a line is no older one, and no more meant.
+            Attributes emptied = present;
+            for (Setting<String> setting : EXCLUSIONS) {
+                if (Patterns.items(config.get(setting)).isEmpty()) {
+                    emptied = emptied.with(setting.name(), Optional.empty());
+                }
+            }
+            undone.retainAll(Stream.concat(all.stream(), Stream.of(emptied))
+                    .flatMap(choice -> openings(choice).stream())
+                    .collect(Collectors.toSet()));
         }
         return undone;
     }
@@ -124,7 +136,7 @@ public record ChoiceHistory(
     /** Each way in which a choice may let in more than the present one. */
     private Set<String> openings(Attributes choice) {
         Set<String> found = new LinkedHashSet<>();
-        for (Setting<String> setting : List.of(Settings.SOURCE_EXCLUDE_TABLES, Settings.SOURCE_EXCLUDE_COLUMNS)) {
+        for (Setting<String> setting : EXCLUSIONS) {
             Sets.difference(patterns(present, setting), patterns(choice, setting)).stream()
                     .filter(pattern -> !covers(choice, setting, pattern)
                             || !keptOut.apply(setting, pattern).stream()

@@ -35,6 +35,17 @@ class ChoiceHistoryTest {
         assertThatCode(() -> history.refuseOldFile(set(now, setting, wide))).doesNotThrowAnyException();
     }
 
+    @ParameterizedTest
+    @CsvSource({"source.exclude_columns, users.ssn", "source.exclude_tables, 'keys,pay'"})
+    void aFileThatHasLostItsFirstExclusionsNeedsOneToo(String setting, String patterns) {
+        ClusterConfig first = with(setting, patterns);
+        ChoiceHistory history = historyOf(first, first);
+
+        assertThatThrownBy(() -> history.refuseOldFile(FIRST)).hasMessageContaining(setting);
+        assertThatCode(() -> history.refuseOldFile(first, set(first, setting, "")))
+                .doesNotThrowAnyException();
+    }
+
     @Test
     void whatNoEarlierFileHadNeedsNoRevision() {
         ClusterConfig old = FIRST.withSettings(Map.of("source.tables", "orders", "source.exclude_columns", "ssn"));
