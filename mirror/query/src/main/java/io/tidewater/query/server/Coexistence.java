@@ -65,7 +65,12 @@ final class Coexistence {
     @SuppressWarnings("ReferenceEquality") // Equal rights are nearly always one object.
     void require(QueryPlan plan, Rights rights, Snapshot read, Predicate<Rights> isSameUnder) {
         if (concerns(rights) && PASSED.getIfPresent(plan) != rights) {
-            check(changes -> changes.in(plan.translation()), plan.namespace(), rights, read, isSameUnder);
+            check(
+                    changes -> changes.in(plan.translation()),
+                    plan.namespace(),
+                    rights,
+                    read,
+                    former -> !isLent(plan, rights) && isSameUnder.test(former));
             PASSED.put(plan, rights);
         }
     }
@@ -104,16 +109,25 @@ final class Coexistence {
         if (!rights.grants().owner()) {
             PastRules.gone(query, present).ifPresent(what -> {
                 var former = new Rights(grantsAt(read, rights), rights.access(), rights.role());
-                if (!gaveTheSame(former, _ -> {
-                    query.plan().require(former);
-                    return IntStream.range(0, query.requests().size())
-                            .mapToObj(index -> Rights.Target.of(query.plan().tableOfRequest(index)))
-                            .allMatch(table -> rights.goesBySource(table) || !former.goesBySource(table));
-                })) {
+                if (isLent(query.plan(), rights)
+                        || !gaveTheSame(former, _ -> {
+                            query.plan().require(former);
+                            return IntStream.range(0, query.requests().size())
+                                    .mapToObj(index ->
+                                            Rights.Target.of(query.plan().tableOfRequest(index)))
+                                    .allMatch(table -> rights.goesBySource(table) || !former.goesBySource(table));
+                        })) {
                     throw Denials.redefined(what, !reads.isPinned());
                 }
             });
         }
+    }
+
+    /** A view of the mirror's owner grants what it reads, and nothing says since when. */
+    private static boolean isLent(QueryPlan plan, Rights rights) {
+        return (!rights.grants().asSource() || !rights.grants().unrestricted().isEmpty())
+                && plan.translation().guarded().stream()
+                        .anyMatch(relation -> relation instanceof Relation.OwnView view && !view.invoker());
     }
 
     private Grants grantsAt(Snapshot read, Rights rights) {

@@ -239,6 +239,27 @@ class AsOfIT {
     }
 
     @Test
+    void aLaterViewInAGrantedSchemaLendsNothingThatWasReplacedBeforeIt() throws SQLException {
+        update(source, """
+                CREATE SCHEMA shelf; CREATE TABLE shelf.empty (); CREATE VIEW rate AS SELECT 9 AS pay;
+                CREATE TABLE rates (id int PRIMARY KEY, pay int)""");
+        cluster.awaitPostgres();
+        try (Connection owner = cluster.mirror("live");
+                Connection reader = cluster.newUser("shelver", "--schema", "shelf")) {
+            String before = positionAfter("INSERT INTO rates VALUES (1, 9)");
+            cluster.awaitPostgres();
+            update(source, "CREATE OR REPLACE VIEW rate AS SELECT 0 AS pay; ALTER TABLE rates DROP pay, ADD pay int");
+            cluster.awaitPostgres();
+            update(owner, "CREATE VIEW shelf.rate AS TABLE rate; CREATE VIEW shelf.rates AS TABLE rates");
+
+            assertThat(asOf(reader, before, "SELECT id FROM shelf.rates")).containsExactly("1");
+            for (String query : List.of("TABLE shelf.rate", "SELECT pay FROM shelf.rates")) {
+                assertThatThrownBy(() -> rows(reader, query), query).hasMessageContaining("has been changed");
+            }
+        }
+    }
+
+    @Test
     void aTableThatLeavesAGrantedSchemaTakesItsPastAlong() throws SQLException {
         update(source, "CREATE SCHEMA lobby; CREATE SCHEMA attic; CREATE TABLE lobby.pay (n int PRIMARY KEY)");
         cluster.awaitPostgres();
