@@ -43,12 +43,12 @@ public final class FooterChecksum {
         return footer;
     }
 
-    /** Nothing after the writer's name holds text. */
+    /** Nothing after the writer's name holds text. Earlier releases' build is one digit. */
     private static int place(byte[] bytes, int from, int to) {
         byte[] before = BEFORE.getBytes(ISO_8859_1);
         for (int at = to - 2; at - before.length >= from; at--) {
             if (Arrays.equals(bytes, at - before.length, at, before, 0, before.length)) {
-                return at + DIGITS < to && bytes[at + DIGITS] == ')' ? at : -1;
+                return at + DIGITS < to && bytes[at + 1] != ')' ? at : -1;
             }
         }
         return -1;
