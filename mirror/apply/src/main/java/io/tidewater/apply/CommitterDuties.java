@@ -83,7 +83,7 @@ final class CommitterDuties {
         applier = new Applier(bench, committer, keys, vectors);
         var purge = new Purge(committer, options.limits(), options.purgeWithin());
         tables = new TargetCompactor(bench, committer, applier, keys, vectors, purge);
-        feeds = new FeedCompactor(options.limits(), committer, merger, options.changesRetention());
+        feeds = new FeedCompactor(bench, committer, merger, options.changesRetention());
         pager = new FeedPager(bench, committer, options.changesRetention());
         indexer = new KeyIndexer(bench, committer, keys, vectors, purge, options.interval());
         chooser = new IndexChooser(bench, committer, options.indexBudget());

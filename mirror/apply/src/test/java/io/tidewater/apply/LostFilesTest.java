@@ -7,6 +7,8 @@ import io.tidewater.apply.work.Limits;
 import io.tidewater.base.Position;
 import io.tidewater.table.codec.CorruptDataException;
 import io.tidewater.table.metalog.SchemaChange;
+import io.tidewater.table.metalog.Segment;
+import io.tidewater.table.metalog.Step;
 import io.tidewater.table.parquet.DataFile;
 import io.tidewater.table.parquet.MissingFileException;
 import io.tidewater.table.state.DeleteVectors;
@@ -114,6 +116,29 @@ class LostFilesTest {
         assertThat(check())
                 .anyMatch(problem -> problem.contains("has damaged tables/") && problem.contains(orders.table.name()));
         assertThat(lostTables.stillLost()).containsExactly(1);
+    }
+
+    /** The other feed is merged as if nothing were lost. */
+    @Test
+    void aFileThatOnlyOneFeedNeedsHoldsUpNoOtherFeed() {
+        var sound = new Orders(2, Orders.Keying.TEXT, 6, 2);
+        mirror.batches.define(List.of(sound.table));
+        mirror.batches.publish(List.of(), List.of(orders.update(mirror.batches, 0, 1)));
+        mirror.round();
+        Step replaced =
+                mirror.state().table(1).feed().items().lastEntry().getValue().step();
+        mirror.batches.publish(List.of(), List.of(orders.update(mirror.batches, 0, 1)));
+        mirror.round();
+        mirror.objects.delete(((Segment) replaced).file().object());
+
+        for (int round = 0; round < 30; round++) {
+            mirror.batches.publish(
+                    List.of(),
+                    List.of(orders.next(mirror.batches, 2, 0, 1, 0), sound.next(mirror.batches, 2, 0, 1, 0)));
+            mirror.round();
+        }
+
+        assertThat(mirror.state().table(2).feed().size()).isLessThan(15);
     }
 
     @Test

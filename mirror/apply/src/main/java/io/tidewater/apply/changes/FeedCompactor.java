@@ -6,8 +6,11 @@ import io.tidewater.apply.commit.Committer;
 import io.tidewater.apply.commit.Staging;
 import io.tidewater.apply.work.Limits;
 import io.tidewater.apply.work.Tiers;
+import io.tidewater.apply.work.Workbench;
+import io.tidewater.table.codec.CorruptDataException;
 import io.tidewater.table.metalog.Segment;
 import io.tidewater.table.metalog.Step;
+import io.tidewater.table.parquet.MissingFileException;
 import io.tidewater.table.state.Change;
 import io.tidewater.table.state.Feed;
 import io.tidewater.table.state.Lineage;
@@ -51,13 +54,15 @@ public final class FeedCompactor {
         }
     }
 
+    private final Workbench bench;
     private final Limits limits;
     private final Committer committer;
     private final SegmentMerger merger;
     private final long longestMillis;
 
-    public FeedCompactor(Limits limits, Committer committer, SegmentMerger merger, Duration retention) {
-        this.limits = limits;
+    public FeedCompactor(Workbench bench, Committer committer, SegmentMerger merger, Duration retention) {
+        this.bench = bench;
+        this.limits = bench.limits();
         this.committer = committer;
         this.merger = merger;
         // A merged segment expires with its newest row, and must not keep the oldest for much longer than asked.
@@ -67,6 +72,23 @@ public final class FeedCompactor {
     public void step() {
         List<Merge> merges =
                 committer.state().tables().values().stream().flatMap(this::plan).toList();
+        try {
+            merge(merges);
+        } catch (MissingFileException | CorruptDataException _) {
+            // Only its own feed waits for a file that is lost.
+            merges.forEach(this::mergeIfReadable);
+        }
+    }
+
+    private void mergeIfReadable(Merge merge) {
+        try {
+            merge(List.of(merge));
+        } catch (MissingFileException | CorruptDataException e) {
+            bench.report(e);
+        }
+    }
+
+    private void merge(List<Merge> merges) {
         try (Staging staging = committer.staging()) {
             List<List<Step>> merged = merger.rewriteSmall(Lists.transform(merges, Merge::stretch), staging);
             committer.commit(now -> IntStream.range(0, merges.size())
