@@ -49,6 +49,7 @@ final class RestoreGuard {
         if (isBehind || Superseded.of(history.newestDatabase()).equals(Optional.of(Superseded.BUCKET))) {
             floor = Comparators.max(floor, new Position(head.value() + 1));
         }
+        floor = Comparators.max(floor, Superseded.servedFrom(history.newestDatabase()));
         doubted = doubted.filter(head::isAtOrBefore);
     }
 

@@ -142,8 +142,12 @@ final class MendingSource implements ChangeSource, AutoCloseable {
             copyFromView(this::copyOfLost);
         } else if (log.ids().awaitCopy()) {
             List<TableSchema> stored = NewestTables.in(environment, shared.store(), mirror);
-            sink.describeDatabase(LogRecord.UNCHUNKED, Superseded.endedBy(LostLog.mark(unused, Commit.NONE)));
-            copyFromView(view -> copyOf(view, view.state().catalog().tables().values(), stored));
+            copyFromView(view -> {
+                var position = new Position(view.state().head().position());
+                sink.describeDatabase(
+                        LogRecord.UNCHUNKED, Superseded.endedBy(position, LostLog.mark(unused, Commit.NONE)));
+                return copyOf(view, view.state().catalog().tables().values(), stored);
+            });
         } else {
             closeBucket(sink, unused);
         }

@@ -15,6 +15,7 @@ import io.tidewater.table.metalog.MetalogEntry;
 import io.tidewater.table.metalog.Watermark;
 import io.tidewater.table.schema.Attributes;
 import io.tidewater.table.schema.LostLog;
+import io.tidewater.table.schema.Superseded;
 import io.tidewater.table.state.MirrorState;
 import io.tidewater.table.state.Progress;
 import io.tidewater.table.state.Span;
@@ -179,6 +180,11 @@ public record History(
                     ReadException.Reason.NO_SUCH_POSITION,
                     "%s is not in the mirror's history: the commits between position %d and the new copy that followed never reached it"
                             .formatted(asOf, before.position().value()));
+        }
+        if (Superseded.of(schemas(isAtEnd ? whole : whole + 1).database()).equals(Optional.of(Superseded.BUCKET))) {
+            throw new ReadException(
+                    ReadException.Reason.INCOMPLETE,
+                    "%s is not in the mirror's history: the bucket had gone back, as after a restore".formatted(asOf));
         }
         return cut.position().equals(before.position()) ? at(caches, whole) : snapshot(caches, whole + 1, cut, schemas);
     }

@@ -1,6 +1,8 @@
 package io.tidewater.table.schema;
 
+import io.tidewater.base.Position;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 
 /** What capture announces before a new copy of every table, if the published state cannot stand in until that is done. */
@@ -11,14 +13,22 @@ public enum Superseded {
     BUCKET;
 
     private static final String NAME = "superseded";
+    private static final String SERVED_FROM = "served_from";
 
     public static Optional<Superseded> of(Attributes database) {
         return database.get(NAME).map(Superseded::valueOf);
     }
 
     /** For a source whose copy keeps the other attributes. */
-    public static AttributeChange endedBy(Attributes markOfLostLog) {
-        return new AttributeChange(Attributes.NONE.withTopic(LostLog.TOPIC, markOfLostLog), Optional.of(List.of(NAME)));
+    public static AttributeChange endedBy(Position copy, Attributes markOfLostLog) {
+        return new AttributeChange(
+                Attributes.of(Map.of(SERVED_FROM, Long.toString(copy.value()))).withTopic(LostLog.TOPIC, markOfLostLog),
+                Optional.of(List.of(NAME)));
+    }
+
+    /** Earlier positions would show the rows of a bucket that had gone back. */
+    public static Position servedFrom(Attributes database) {
+        return new Position(database.get(SERVED_FROM).map(Long::valueOf).orElse(0L));
     }
 
     /** The commit that publishes the copy replaces all attributes, and so ends it. */

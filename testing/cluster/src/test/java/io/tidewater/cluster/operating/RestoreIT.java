@@ -4,6 +4,7 @@ import static io.tidewater.cluster.TestCluster.rows;
 import static io.tidewater.cluster.TestCluster.update;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidewater.base.Gauges;
 import io.tidewater.base.Role;
@@ -61,6 +62,14 @@ class RestoreIT {
         awaitRows(cluster, "[2, 3]");
         assertThat(read(cluster, "live", feedQuery)).isEqualTo("72000");
         cluster.run("verify").succeeded();
+
+        cluster.local().kill("query-1");
+        cluster.run("start", "query-1").succeeded();
+        awaitRows(cluster, "[2, 3]");
+        try (Connection live = cluster.mirror("live")) {
+            update(live, "SET tidewater.as_of = " + served);
+            assertThatThrownBy(() -> rows(live, "SELECT id FROM t")).hasMessageContaining("gone back");
+        }
     }
 
     /** Without its stamp the folder passes for no copy, as a snapshot of its volume does. */
