@@ -15,6 +15,7 @@ import io.tidewater.testkit.Slow;
 import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -194,6 +195,33 @@ class MaterializedViewTest extends OnEachVersion {
         rig.startCapture();
         refreshUntil("the new copy is published", () -> rig.history() != history);
 
+        gate.open();
+        rig.assertMirrored();
+    }
+
+    @Test
+    void slowPiecesOfCopiesThatWereGivenUpKeepNoOtherTableWaiting() {
+        rig.sql(SCHEMA, "CREATE TABLE u AS SELECT 1 AS n");
+        rig.start();
+        rig.settled();
+        CopyGate gate = rig.holdCopy("m", 0);
+        Set<String> pieces = new HashSet<>();
+        for (int reader = 0; reader < 2; reader++) {
+            rig.sql(CHANGE, CONCURRENTLY);
+            Eventually.until(
+                    "another piece is held",
+                    () -> pieces.addAll(
+                            rig.query(
+                                    "SELECT pid || ' ' || xact_start FROM pg_stat_activity WHERE datname = current_database() AND wait_event = 'PgSleep' AND query ~ 'ctid >='")));
+        }
+
+        rig.sql("ALTER TABLE u ALTER n TYPE text");
+        rig.caughtUp();
+
+        Eventually.until("the other table is copied", () -> {
+            Snapshot now = rig.published();
+            return MirrorRig.isReadable(now, MirrorRig.table(now, "u"));
+        });
         gate.open();
         rig.assertMirrored();
     }

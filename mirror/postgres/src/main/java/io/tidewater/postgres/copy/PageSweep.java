@@ -20,7 +20,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
-import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Future;
@@ -173,15 +172,11 @@ final class PageSweep implements AutoCloseable {
         Duration first = shared.isPresent() ? SHARED_LOCK_PATIENCE : LOCK_PATIENCE;
         return resources
                 .readers
-                .submit(session -> session.visit(leaf, shared, first, work))
+                .submit(() -> closed, session -> session.visit(leaf, shared, first, work))
                 .exceptionallyCompose(failure -> queuePatience
                         .filter(_ -> failure.getCause() instanceof DatabaseException e && e.isLockFailure())
-                        .map(patience -> resources.turns.readers.submit(session -> {
-                            if (closed) {
-                                throw new CancellationException();
-                            }
-                            return session.visit(leaf, shared, patience, work);
-                        }))
+                        .map(patience -> resources.turns.readers.submit(
+                                () -> closed, session -> session.visit(leaf, shared, patience, work)))
                         .orElseGet(() -> CompletableFuture.failedFuture(failure)));
     }
 
@@ -242,6 +237,10 @@ final class PageSweep implements AutoCloseable {
         }
         for (CompletableFuture<Piece> read : ahead) {
             var _ = read.thenAccept(Piece::close);
+        }
+        if (!ahead.stream().allMatch(Future::isDone)) {
+            resources.readers.endAbandoned();
+            resources.turns.readers.endAbandoned();
         }
     }
 }

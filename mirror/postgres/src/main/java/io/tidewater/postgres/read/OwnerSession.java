@@ -222,6 +222,11 @@ public final class OwnerSession implements AutoCloseable {
         });
     }
 
+    /** Any thread may call it. */
+    public void cancelAndClose() {
+        link.cancelAndClose();
+    }
+
     @Override
     public void close() {
         link.close();
