@@ -25,9 +25,11 @@ import io.tidewater.table.filter.TopN;
 import io.tidewater.table.metalog.ChangeColumns;
 import io.tidewater.table.metalog.MetalogEntry;
 import io.tidewater.table.metalog.Watermark;
+import io.tidewater.table.schema.Attributes;
 import io.tidewater.table.schema.Column;
 import io.tidewater.table.schema.ColumnType;
 import io.tidewater.table.schema.ColumnType.Kind;
+import io.tidewater.table.schema.MissedChanges;
 import io.tidewater.table.schema.TableSchema;
 import io.tidewater.table.schema.Value;
 import io.tidewater.table.state.Change;
@@ -132,6 +134,25 @@ class MirrorFollowerTest {
             assertThat(seen).doesNotContain(pending, applied);
             seen.addAll(List.of(pending, applied));
         }
+    }
+
+    @Test
+    void aGapInAFeedCountsBeforeItIsApplied() {
+        written.compact();
+        written.apply();
+        node.step();
+        Snapshot before = Scans.read(node, Database.LIVE);
+        TableSchema table = before.tables().getFirst();
+        Attributes mark = MissedChanges.WHILE_CLOSED.markedIn(table.attributes());
+        written.define(new TableSchema(TABLE, 1, "public", "t", table.columns(), List.of(KEY), mark));
+        written.define(table);
+        publish("insert", 0, 2, 20);
+        node.step();
+
+        Filter later = Filter.above(
+                ChangeColumns.POSITION.id(), number(before.position().value()), false);
+        assertThatThrownBy(() -> plan(new ScanRequest(TABLE, true, List.of(KEY), later, null, List.of())))
+                .hasMessageContaining("no longer has all entries");
     }
 
     @Test

@@ -262,6 +262,15 @@ class FeedTest extends OnEachVersion {
                 .doesNotThrowAnyException();
     }
 
+    @Test
+    void aReaderIsToldOfTheChangeThatStartsACopy() {
+        rig.sql("CREATE TABLE t (id int PRIMARY KEY, v numeric(10, 2)); INSERT INTO t VALUES (1, 1)");
+        rig.start();
+        long last = rig.settled().position().value();
+        rig.sql("UPDATE t SET v = 'NaN'");
+        assertMissed(rig.assertMirrored(), "t", last);
+    }
+
     private static void assertMissed(Snapshot mirror, String table, long last) {
         assertThatThrownBy(() -> FeedReplay.countAfter(mirror, MirrorRig.table(mirror, table), last), table)
                 .hasMessageContaining("no longer has all entries");

@@ -302,12 +302,8 @@ public final class ChangeDecoder {
             return;
         }
         isDiverted = catalog.isClosed(table) || table.lacks(leaf);
-        if (isDiverted && isFolding(table)) {
-            if (type == 'I') {
-                catalog.folded().insert(table);
-            } else {
-                catalog.folded().miss(table);
-            }
+        if (isDiverted) {
+            fold(type, table);
         }
         if (isDiverted ? !copier.wants(table, leaf, startOfCommit, alreadyPublished) : alreadyPublished) {
             return;
@@ -320,9 +316,22 @@ public final class ChangeDecoder {
             if (events == null || !events.decode(type, message, router)) {
                 announce.accept(table.source().oid());
                 catalog.copyAgain(table, misfit);
+                fold(type, catalog.find(leaf).orElseThrow());
             }
         } catch (UnfitValueException e) {
             catalog.holdAsText(table, e);
+            fold(type, catalog.find(leaf).orElseThrow());
+        }
+    }
+
+    private void fold(char type, MirroredTable table) {
+        if (!isFolding(table)) {
+            return;
+        }
+        if (type == 'I') {
+            catalog.folded().insert(table);
+        } else {
+            catalog.folded().miss(table);
         }
     }
 

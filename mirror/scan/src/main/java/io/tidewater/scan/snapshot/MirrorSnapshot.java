@@ -31,6 +31,7 @@ import io.tidewater.table.metalog.Watermark;
 import io.tidewater.table.parquet.DataFile;
 import io.tidewater.table.schema.Attributes;
 import io.tidewater.table.schema.MaterializedViews;
+import io.tidewater.table.schema.MissedChanges;
 import io.tidewater.table.schema.Refill;
 import io.tidewater.table.schema.TableSchema;
 import io.tidewater.table.schema.Value;
@@ -174,7 +175,7 @@ public final class MirrorSnapshot implements Snapshot, TablesAtBatch {
         return Optional.ofNullable(version.tables().get(tableId));
     }
 
-    /** Only a table that is new or has taken a name since the version needs the spans to be folded. */
+    /** Only a table that is new, has taken a name or has missed changes since the version needs the spans to be folded. */
     private FeedAt feed(int tableId) {
         TableState table = version.tables().get(tableId);
         if (table != null
@@ -182,7 +183,8 @@ public final class MirrorSnapshot implements Snapshot, TablesAtBatch {
                         .flatMap(span -> span.schemaChanges().stream())
                         .noneMatch(change -> change instanceof SchemaChange.Define define
                                 && define.tableId() == tableId
-                                && !define.table().hasNameOf(table.schema()))) {
+                                && (!define.table().hasNameOf(table.schema())
+                                        || MissedChanges.of(define.table()).isPresent()))) {
             return new FeedAt(table.feed(), spans);
         }
         TableState later = foreseen.get().get(tableId);
