@@ -10,4 +10,7 @@
 
 **Tests.** `PolicyHelpersIT.aMissingSettingThatNoRowAsksForRaisesNothing`, and the cases with `CASE` in `FunctionsIT.whetherAnArgumentOfADefinerFailsTellsNothingOfItsRows`.
 
+**The first try** broke two things, which an independent tester (a model) found. An expression within a `CASE` no longer matched its key in `GROUP BY`, and a setting was asked for that a policy would have skipped.
+So a select with `GROUP BY`, a subquery once row security applies, and a choice that is made before the run are left as they were.
+
 **What stays.** In a function's body the error could tell which hidden rows were met, and in a policy it would hide the tenant's filter from the scans. `OR` and `coalesce` are as before.

@@ -88,6 +88,9 @@ public final class Analysis {
     private int steps;
     private int unreachable;
 
+    /** Whether the present select has a GROUP BY, so that its expressions must keep the form of its keys. */
+    boolean matchesGroupingKeys;
+
     private Analysis(List<Integer> parameterOids, LiteralOperands literals, Conventions conventions, Catalog catalog) {
         this.literals = literals;
         this.conventions = conventions;

@@ -6,6 +6,7 @@ import io.tidewater.dialect.plan.Core;
 import io.tidewater.dialect.plan.Expr;
 import io.tidewater.dialect.plan.Plan;
 import io.tidewater.dialect.plan.PlanMapper;
+import io.tidewater.dialect.rewrite.Leakproof;
 import io.tidewater.dialect.type.SqlType;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -18,19 +19,28 @@ import java.util.Set;
 final class BranchErrors extends PlanMapper {
     private final Set<Expr> tried = new LinkedHashSet<>();
 
-    private BranchErrors() {}
+    private final boolean entersSubqueries;
+
+    /** A policy within a subquery decides for itself which of its settings are needed. */
+    private BranchErrors(Analysis analysis) {
+        entersSubqueries = !analysis.policies.haveApplied();
+    }
 
     /** Changes the parts of a {@code CASE}, which has one more result than conditions. */
-    static void defer(Functions functions, List<Expr> conditions, List<Expr> results) {
-        if (conditions.stream().allMatch(Expr.Constant.class::isInstance)
+    static void defer(Analysis analysis, List<Expr> conditions, List<Expr> results) {
+        Functions functions = analysis.functions;
+        if (analysis.bodies.isInside()
+                || analysis.policies.areOpen()
+                || analysis.matchesGroupingKeys
+                || conditions.stream().allMatch(Expr.Constant.class::isInstance)
                 || (conditions.stream().allMatch(Expr::isKnownEarly)
                         && results.stream().allMatch(Expr::isKnownEarly))) {
             return;
         }
         for (int i = 0; i < conditions.size(); i++) {
-            var inTest = new BranchErrors();
-            var inThen = new BranchErrors();
-            var inElse = new BranchErrors();
+            var inTest = new BranchErrors(analysis);
+            var inThen = new BranchErrors(analysis);
+            var inElse = new BranchErrors(analysis);
             Expr test = i == 0 ? conditions.get(i) : inTest.tryingIn(conditions.get(i));
             results.set(i, inThen.tryingIn(results.get(i)));
             if (i == conditions.size() - 1) {
@@ -76,8 +86,13 @@ final class BranchErrors extends PlanMapper {
             return Attempts.orNull(early);
         } else if (value instanceof Expr.Subquery subquery) {
             // A copy of a common table would have no definition.
-            return subquery.query().commonTables().isEmpty() ? super.one(value) : value;
+            return entersSubqueries && subquery.query().commonTables().isEmpty() ? super.one(value) : value;
         }
-        return value.isCallOf(Core.UP_FRONT) || value instanceof Aggregate ? value : value.map(this::one);
+        // Trying the parts of a choice that is made before the run would raise errors that it skips.
+        boolean choosesEarly = value.isKnownEarly()
+                && (Leakproof.branches(value) || value.isCallOf(Core.AND) || value.isCallOf(Core.OR));
+        return choosesEarly || value.isCallOf(Core.UP_FRONT) || value instanceof Aggregate
+                ? value
+                : value.map(this::one);
     }
 }

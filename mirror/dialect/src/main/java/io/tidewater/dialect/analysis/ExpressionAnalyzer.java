@@ -509,9 +509,7 @@ final class ExpressionAnalyzer {
             decided |= holds.equals(Core.TRUE);
         }
         results.add(analysis.part(decided, () -> analyze(choice.otherwise())));
-        if (!analysis.bodies.isInside() && !analysis.policies.areOpen()) {
-            BranchErrors.defer(functions, conditions, results);
-        }
+        BranchErrors.defer(analysis, conditions, results);
         Expr chosen = Choices.when(functions, conditions, results);
         refuseSets(chosen, "CASE");
         return chosen;

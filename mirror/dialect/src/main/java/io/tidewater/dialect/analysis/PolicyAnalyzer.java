@@ -37,9 +37,15 @@ final class PolicyAnalyzer {
 
     private final Set<Expr> settingsOfHelpers = new HashSet<>();
     private boolean haveReadTables;
+    private boolean haveApplied;
 
     PolicyAnalyzer(Analysis analysis) {
         this.analysis = analysis;
+    }
+
+    /** Whether a table with row security has been met so far. */
+    boolean haveApplied() {
+        return haveApplied;
     }
 
     /** Whether a policy is being analyzed. */
@@ -71,6 +77,7 @@ final class PolicyAnalyzer {
         if (security.isEmpty()) {
             return stored;
         }
+        haveApplied = true;
         check(table, security.get());
         open.push(new Open(table, analysis.readers.call()));
         try {

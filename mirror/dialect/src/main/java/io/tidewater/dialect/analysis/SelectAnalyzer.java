@@ -65,6 +65,16 @@ final class SelectAnalyzer {
     }
 
     Rows analyze(Query.Select select) {
+        boolean around = analysis.matchesGroupingKeys;
+        analysis.matchesGroupingKeys = !select.groupingSets().isEmpty();
+        try {
+            return inStages(select);
+        } finally {
+            analysis.matchesGroupingKeys = around;
+        }
+    }
+
+    private Rows inStages(Query.Select select) {
         from = new FromAnalyzer(analysis, outer).analyze(select.from());
         if (select.groupingSets().size() > 1) {
             from = from.refolded(Folding::padded);

@@ -448,6 +448,7 @@ class FunctionsIT {
                     "SELECT probe(@, (SELECT current_setting('probe.good')::int))",
                     "SELECT probe(@, (SELECT org FROM trips WHERE id = current_setting('probe.good')::int))",
                     "SELECT probe(@, 1 / 0)",
+                    "SELECT CASE WHEN count(*) > @ THEN id % current_setting('probe.good')::int END FROM trips GROUP BY id % current_setting('probe.good')::int ORDER BY 1",
                     "SELECT CASE WHEN id > @ THEN probe(@, current_setting('probe.bad')::int) END FROM trips WHERE id = 3",
                     "SELECT CASE WHEN id > @ THEN 0 ELSE probe(2, current_setting('probe.bad')::int) END FROM trips WHERE id = 3",
                     "SELECT CASE WHEN id > @ THEN probe(2, current_setting('probe.good')::int) END FROM trips WHERE id = 3",
