@@ -254,6 +254,20 @@ class PolicyHelpersIT {
     }
 
     @Test
+    void norDoesItWhereACaseReadsItsTable() throws SQLException {
+        var _ = readUnder(
+                Stream.of(
+                        new Policy(
+                                "current_user = 'alice' OR org IN (SELECT @())",
+                                "() RETURNS SETOF int STABLE LANGUAGE sql AS $$ SELECT shop FROM staff WHERE who = current_setting('app.unset') $$")));
+        String query = "SELECT CASE WHEN n > 0 THEN (SELECT count(*) FROM secured_%d) END FROM generate_series(1, 2) n"
+                .formatted(TABLES.get());
+        var reader = new Tenant("alice", Map.of("app.who", "1"));
+
+        assertThat(ask(pool, reader, query)).isInstanceOf(Answer.Table.class).isEqualTo(ask(source, reader, query));
+    }
+
+    @Test
     @KnownBug(value = "A setting is read before any test that needs rows", failsWith = "app.unset")
     void norDoesOneBehindATestThatReadsRows() throws SQLException {
         assertThat(readUnder(Stream.of(new Policy(
