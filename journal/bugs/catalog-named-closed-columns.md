@@ -12,4 +12,4 @@
 
 **Cost.** Such a role's `pg_dump` gives the columns that it may read, where PostgreSQL's fails.
 
-**Texts.** Those of policies, views, functions and generated columns still named such columns, and so did `pg_sequences`. One rule (`ShownTexts`) now shows a text only if all that it names is listed. `SourceRolesIT.norDoesTheTextOfADefinition` covers each. The cost: a user who has only a view no longer sees its definition.
+**Texts.** Those of policies, views, functions and generated columns still named such columns, and so did `pg_sequences`. One rule (`ShownTexts`) now shows a text only if all that it names is listed. `SourceRolesIT.norDoesTheTextOfADefinition` covers each, and a list of column aliases, by which a tester (a model) got past the first rule. The cost: a user who has only a view no longer sees its definition.

@@ -8,6 +8,8 @@
 
 **Fix.** A column takes on the exclusions of any table whose rows its type is or holds, through arrays, domains, ranges and composites. It is withheld until it is allowed by its full name.
 
+**The try to break it.** A tester (a model) got values through the row of a view, and through that of a table with a withheld column. Both count now. Any view does, since judging its inputs could lead back to the same column.
+
 **Test.** `LastingExclusionsTest.aRowOfATableBringsNoExcludedValueIntoAnother`.
 
 **Cost.** The whole column is withheld, since the mirror holds it as one text. An upgrade withholds such columns that were mirrored.

@@ -499,6 +499,21 @@ class LastingExclusionsTest extends OnEachVersion {
     }
 
     @Test
+    void norDoesThatOfAViewOrOfATableWithAWithheldColumn() {
+        rig.sql("""
+                CREATE TABLE users AS SELECT 1 AS id, 'hidden' AS ssn; CREATE VIEW people AS TABLE users;
+                CREATE TABLE seen AS SELECT 1 AS id, p FROM people p;
+                CREATE TABLE orders AS SELECT 1 AS id; CREATE TABLE history (id int, old orders)""");
+        rig.set("source.exclude_columns", "users.ssn");
+        rig.start();
+
+        rig.sql(
+                "ALTER TABLE orders ADD buyer text; UPDATE orders SET buyer = 'hidden'; INSERT INTO history SELECT 1, o FROM orders o");
+
+        assertThat(rig.contents()).isEqualTo(Map.of("users", ID, "seen", ID, "orders", ID, "history", ID));
+    }
+
+    @Test
     void aNodeThatStoodByWithOlderSettingsDoesNotLiftAnExclusion(@TempDir Path folder) throws IOException {
         rig.sql("CREATE TABLE users AS SELECT 1 AS id, 'hidden' AS ssn");
         rig.start();

@@ -184,15 +184,18 @@ BEGIN
     WHERE @mirror@.settings() -> 'excluded_columns' ? pattern AND name IS NOT NULL GROUP BY pattern) grouped(pattern, names));
 END $$;
 
--- The exclusions that have named a table whose rows a type is or holds, or a column of that table.
+-- The exclusions that have named a table whose rows a type is or holds, or a column of that table. A withheld column
+-- may hold anything, and so may a view's row.
 CREATE OR REPLACE FUNCTION @mirror@.excluded_within (declared oid) RETURNS text[] LANGUAGE plpgsql STABLE AS $$
 DECLARE t record;
 BEGIN
   IF declared < 16384 THEN RETURN '{}'; END IF;
   SELECT typrelid, typelem, typbasetype, (SELECT max(relkind::text) FROM pg_class c WHERE c.oid = typrelid) AS kind INTO t FROM pg_type WHERE oid = declared;
-  IF t.kind IN ('r', 'p', 'm') THEN
-    RETURN array_remove(@mirror@.excluded_by(t.typrelid) || ARRAY(
-      SELECT unnest((hidden).patterns) FROM @mirror@.hidden_columns(t.typrelid) WHERE NOT allowed), '');
+  IF t.kind IN ('v', 'm') THEN
+    RETURN CASE WHEN @mirror@.excludes_anything() THEN ARRAY[''] ELSE '{}' END;
+  ELSIF t.kind IN ('r', 'p') THEN
+    RETURN @mirror@.excluded_by(t.typrelid) || ARRAY(
+      SELECT unnest(coalesce(nullif((hidden).patterns, '{}'), '{""}')) FROM @mirror@.hidden_columns(t.typrelid) WHERE NOT allowed);
   END IF;
   RETURN ARRAY(SELECT unnest(@mirror@.excluded_within(part)) FROM (
     SELECT t.typelem UNION ALL SELECT t.typbasetype

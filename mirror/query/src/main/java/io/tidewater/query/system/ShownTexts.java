@@ -9,6 +9,7 @@ import io.tidewater.table.schema.TableSchema;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 
 /** Which definitions the catalog shows to a user: those that name only the relations and columns which it lists. */
 final class ShownTexts {
@@ -56,7 +57,21 @@ final class ShownTexts {
 
     /** That of a policy or a function. */
     boolean shows(SourceView.Definition definition) {
-        return definition.inputs().stream().allMatch(this::isOpen);
+        return definition.inputs().stream()
+                .allMatch(input ->
+                        isOpen(input) && definition.query().stream().noneMatch(text -> listsClosedColumn(input, text)));
+    }
+
+    /** The source completes a list of column aliases with the names of unused columns. */
+    private boolean listsClosedColumn(SourceView.Input input, String text) {
+        Integer id = ids.get(input.oid());
+        Map<Integer, String> closed = id == null ? Map.of() : closedOf(id);
+        List<Token> tokens = closed.isEmpty() ? List.of() : Lexer.tokenize(text);
+        return IntStream.range(1, tokens.size() - 1)
+                .filter(i -> tokens.get(i - 1).isSymbol(",") && tokens.get(i).isIdentifier())
+                .filter(i ->
+                        tokens.get(i + 1).isSymbol(",") || tokens.get(i + 1).isSymbol(")"))
+                .anyMatch(i -> closed.containsValue(tokens.get(i).text()));
     }
 
     boolean shows(SourceView view) {

@@ -853,7 +853,8 @@ class SourceRolesIT {
                 CREATE VIEW awarded_perks AS SELECT count(bonus) FROM perks; CREATE VIEW awarded_part AS SELECT 1 AS id, 2 AS bonus;
                 CREATE FUNCTION awarded() RETURNS bigint LANGUAGE sql SECURITY DEFINER RETURN (SELECT sum(bonus) FROM awards);
                 GRANT SELECT (id, is_large, twice) ON awards TO skimmer; GRANT SELECT (id) ON awarded_part TO skimmer;
-                GRANT SELECT ON awarded, awarded_ids, awarded_perks TO skimmer""");
+                CREATE VIEW awarded_alias AS SELECT a FROM awards x(a);
+                GRANT SELECT ON awarded, awarded_ids, awarded_perks, awarded_alias TO skimmer""");
         String texts = """
                 SELECT * FROM (SELECT qual FROM pg_policies WHERE tablename = 'awards'
                 UNION ALL SELECT definition FROM pg_views WHERE viewname LIKE 'awarded%'
@@ -873,7 +874,7 @@ class SourceRolesIT {
             Eventually.until(
                     "the owner sees every text",
                     () -> outcome(owner, "SELECT count(*) FROM (%s) found WHERE qual ~ 'bonus'".formatted(texts))
-                            .equals("[9]"));
+                            .equals("[10]"));
 
             assertThat(rows(mirror, texts))
                     .as("the texts of definitions")
