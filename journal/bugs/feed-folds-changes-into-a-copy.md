@@ -8,7 +8,7 @@
 
 **Fix.** `FoldedChanges` leaves a gap for any update or delete during a copy, and for inserts that are truncated or dropped before it ends. A table that joins the publication says whether earlier transactions may have written to it. If the table has never been open, the gap lies before its feed, so that a reader who starts at 0 gets the copy.
 
-**The try to break it.** A tester (a model) found two holes. `live` did not see a gap that apply still lacked, since it folded pending definitions only for new or renamed tables (`MirrorFollowerTest.aGapInAFeedCountsBeforeItIsApplied`). And the change that itself starts a copy, such as a first `NaN`, left no gap (`FeedTest.aReaderIsToldOfTheChangeThatStartsACopy`). Both are fixed.
+**The try to break it.** A tester (a model) found three holes. `live` did not see a gap that apply still lacked, since it folded pending definitions only for new or renamed tables (`MirrorFollowerTest.aGapInAFeedCountsBeforeItIsApplied`). And the change that itself starts a copy, such as a first `NaN`, left no gap (`FeedTest.aReaderIsToldOfTheChangeThatStartsACopy`). A table that joined during the mirror's first copy was exempt, like those that the mirror began with (`aReaderIsToldOfALateTableWhileTheFirstCopyGoesOn`). All are fixed.
 
 **Rejected.** Passing every change on. The log has no old row for the first change of a row that the copy lacks, and nothing at all of an unpublished table.
 

@@ -271,6 +271,29 @@ class FeedTest extends OnEachVersion {
         assertMissed(rig.assertMirrored(), "t", last);
     }
 
+    @Test
+    void aReaderIsToldOfALateTableWhileTheFirstCopyGoesOn() {
+        rig.sql("CREATE TABLE large AS SELECT 1 AS n");
+        CopyGate gate = rig.holdCopy("large", 0);
+        rig.install();
+        rig.startCapture();
+        Eventually.until(
+                "its copy has begun",
+                () -> !rig.query(
+                                "SELECT 1 FROM pg_stat_activity WHERE datname = current_database() AND wait_event = 'PgSleep'")
+                        .isEmpty());
+        rig.sql("SELECT %s.emit('{\"kind\": \"listed\"}')"
+                .formatted(SourceDatabase.of(rig.config()).name()));
+        rig.caughtUp();
+        long last = rig.published().position().value();
+
+        rig.sql("CREATE TABLE late AS SELECT 7 AS id; DELETE FROM late");
+        rig.caughtUp();
+        gate.open();
+
+        assertMissed(rig.assertMirrored(), "late", last);
+    }
+
     private static void assertMissed(Snapshot mirror, String table, long last) {
         assertThatThrownBy(() -> FeedReplay.countAfter(mirror, MirrorRig.table(mirror, table), last), table)
                 .hasMessageContaining("no longer has all entries");

@@ -275,6 +275,7 @@ public final class ChangeDecoder {
             case Notice.Domains domains -> doubtful.doubt(domains);
             case Notice.Listed _ -> {
                 listed = true;
+                catalog.folded().listingHasEnded();
                 doubtful.listed();
             }
             case Notice.Tick _ -> {}

@@ -23,6 +23,10 @@ public final class FoldedChanges {
     /** Not yet described, and with changes from before they joined the publication. */
     private final Set<Long> arriving = new HashSet<>();
 
+    /** They came after every table had been listed, so readers may be older even if the first copy of all goes on. */
+    private final Set<Long> latecomers = new HashSet<>();
+
+    private boolean hasListing;
     private boolean hasFirstCopyOfAll;
 
     FoldedChanges(MirrorWriter mirrorWriter) {
@@ -32,6 +36,10 @@ public final class FoldedChanges {
     /** From now on, a reader may have a position from before a new table. */
     public void firstCopyOfAllHasEnded() {
         hasFirstCopyOfAll = true;
+    }
+
+    public void listingHasEnded() {
+        hasListing = true;
     }
 
     public void insert(MirroredTable table) {
@@ -70,6 +78,9 @@ public final class FoldedChanges {
 
     void join(MirroredTable table, boolean hadFeed) {
         long oid = table.source().oid();
+        if (hasListing && !hasFirstCopyOfAll && !hadFeed) {
+            latecomers.add(oid);
+        }
         if (arriving.remove(oid)) {
             mark(table, MissedChanges.BEFORE_THE_FEED);
         }
@@ -97,7 +108,7 @@ public final class FoldedChanges {
     }
 
     private void mark(MirroredTable table, MissedChanges when) {
-        if (hasFirstCopyOfAll || when == MissedChanges.WHILE_CLOSED) {
+        if (hasFirstCopyOfAll || latecomers.contains(table.source().oid()) || when == MissedChanges.WHILE_CLOSED) {
             mirrorWriter.define(table.missing(when));
             mirrorWriter.define(table);
         }
