@@ -85,3 +85,76 @@ Beside the DDL of these loads `verify` exited 2 in all tries but one, and never 
 | Held in the calm spells of 910101 and 910102, but see (3) | B4, N6 |
 | Seen as the documents say, and so narrower than the brief | N7: 24% to 76% of past reads got `55000` in `steps.py`. N8, N12 |
 | Not checked | B9, B11, B12, N1 to N5, N9 to N11, N13, D9, D10, D31, D39, D49, D58, D61, D68, D69, D86, D89, D91 to D93, D97, D98, D102 to D110, D113 |
+
+## Recorded runs at `034ece62`
+
+An independent tester (a model) recorded clients under faults for an hour, and held the records against the promises. No acknowledged commit was lost or doubled. Four promises broke.
+Up to four clusters shared six cores, on a machine of 32 whose load was 40 to 200, so the runs say little about speed. Only the runs marked "alone" had those cores to themselves.
+The operator's scenarios and the probes of the second table ran nodes with Java's quick compiler only, bar the first two of them, the overload and the backlog.
+
+### What broke
+
+1. **One small transaction stops all tables for over two minutes** (B4, D75), with no fault. The first update or delete of a small table without a key makes capture resume from the metalog, for that table alone.
+   One deleted row in each of 60 tables of three rows held the next commit back for 133 s alone, and 156 s on busy cores. With keys, or the second time, it took 1.2 s.
+2. **A statement in the companion mixes two versions of a policy** (D28, D51, B2). Each of its scans takes the newest rights. A join that has 500 rows under either version gave 0, with no error.
+   With a policy that changed once or twice a second, 15 of about 1,270 statements that fill a temporary table did so. A plain `SELECT` in the companion did so 4 times in one run, and never in the other.
+3. **After a restore of the built-in source and its bucket, a query node serves the backup's older position** (B6, D3, D37), though it kept its folder. That lasts until the source has skipped its positions: seconds, in a plain `up`.
+   A feed's reader gets no `72000` then. If it notes that read's position, it keeps the lost rows for good. With PostgreSQL the node refuses.
+4. **An exclusion that was given to the first `up` is lifted by deleting its line** and restarting capture (D86). The code does so on purpose, but the manual says that it needs a confirmation.
+
+### Runs under random faults
+
+| seed | source and load | faults | outcome |
+|---|---|---|---|
+| 930101 | Built in; 29,728 commits, 5 giant, 13 DDL | A one-way link, apply paused, an old disk, a kill of all apply and query nodes, a twin query node | 8,144 answers were right. **Failed** on 13 errors with no fault. Those shown are a time-out of `as_of` at 15 s, and a node that sent its clients away for lack of processor time. No commit went through for 28 s after the old disk came back, which is unexplained. |
+| 930102 | PostgreSQL 18, tenants under row security, 3 query nodes; 1,310 commits | 12: pauses, cuts, a stop, a wiped query node, apply paused, a crash of PostgreSQL with capture | **Failed** on 13 of 2,448 answers, and on 27 time-outs or closed connections. One answer is (2). The seven others that the checker printed came after a skip of positions whose size it had not learned, and so, by their order, did the last five. **Those 12 are not judged.** The recorder now asks for the skip at its end, which has not been run yet. |
+| 930104 | 18, interleaved large transactions and DDL; 824 commits | The store's disk full, ended connections, a backlog | No violation in 2,322 past reads and 249 of feeds. **The checker crashed** before its planted faults, since no read of rights had got an answer. It now allows that, which has not been run yet. |
+| 930105 | 18, copies and DDL; 4,186 commits | 2 failovers, 2 cuts | Held: 1,650 reads, 1.5M feed entries. |
+| 930106 | 15, as 930104; 486 commits | None | **Failed:** commits took 31 s and 63 s, amid ten resumes as in (1). 1,342 past reads and 119 of feeds were right. The checker crashed as in 930104. |
+| 930107 | 18, as 930105; 2,656 commits | 2 restores | Held: 1,317 reads. PostgreSQL once failed to decode with "could not map filenumber", and the new copy began again. |
+| none | Built in, transactions of 5M rows | Kills | Held: 756 answers. |
+| none | 48 direct probes, on 15 and 18 | None | Held. |
+
+The built-in checker found its 28 planted faults, and the portal's its 17. The new checker of the next table has no planted faults. It did catch (3).
+
+### An operator's steps, and probes
+
+Where commits are counted, three writers, readers on every query node and a feed's follower were recorded throughout.
+
+| seed | steps and faults | outcome |
+|---|---|---|
+| 930111 | Built in: a backup, restored twice; 535 commits | **Failed** (3). |
+| 930111 | PostgreSQL: a bucket restored twice, then an exclusion's line deleted | **Failed** (4), and then ran out of time. |
+| 930112 | The same restores; 10,674 commits | Held. Over an emptied bucket `up` failed only after three minutes, and the probe had cut its message off. |
+| 930114, 930115 | An emptied bucket | The second held. In the first **the store did not start**, probably because the tarball was being built in the same checkout. Its log was not kept. |
+| 930111 | Two primaries, a trial, a former primary; 3,007 commits | Held. |
+| 930111, 930112 | `pg_upgrade` from 15 to 18; 4,852 commits | The second held. The first **failed through the probe**, which had cut a message off. |
+| 930111 | From 0.5.0, one node at a time, with PostgreSQL; 13,190 commits | Held. Reads paused for 7.4 s at most, with a lone store node. |
+| 930112 | The same with the built-in source; 8,495 commits | Held. Reads paused for 1.2 s at most. |
+| 930112 | Five query nodes: two out, three killed, all killed, nodes added and removed; 15,539 commits | Held. |
+| 930111, 930113 | Both bounds through failovers, two wiped source disks; 4,186 and 4,337 commits | The second held. In the first the machine's disk filled up, and **one check failed** since it took that refusal for the bound. Nothing was lost. |
+| 930111 | Capture away, a query node cut off from the store, the companion killed, changes of type | Held. |
+| 930111 to 930113 | Purging, and lost runs of indexes | The third held. The first was stopped and the second **could not finish**, since the probe did not find the runs. |
+| 930112, 930113 | A lost and a damaged data file | The second held. The first **could not finish**, through the probe's listing of the bucket. |
+| 930112, 930113 | Clients, Iceberg's credentials, no guard | The second held. The first **failed through the probe**, whose grant was incomplete. |
+| 930112 | TLS on all ports, private files; a mock bucket without conditional writes | Held. |
+| 930114 | Heavy queries, a flood and a burst, alone | Held: the other user's median stayed under 10 ms. |
+| 930114 | The product's benchmark and checker, alone: 3M rows pending at 1,500 commits a second | Held. |
+| 930114 | Six query nodes beside large queries; the demo, and the tutorial's steps from the tarball | Held. |
+
+The scripts of the finds also ran. That of (3) once could not finish, on the full disk. A first script for (2) depended on timing, and showed it in one of two cases.
+
+### Promises
+
+"Held" means in the cases tried, not in every clause. The first table's recorders ran as at `d44a656e`, with fewer faults drawn.
+
+| verdict | rows |
+|---|---|
+| Broken | B4 and D75 (1). B2, D28 and D51 (2). B6, D3 and D37, which N5 does not excuse (3). D86 (4). Apart from those cases they held. |
+| Failed on overloaded cores, not judged | D5, N6 |
+| Held in recorded runs | B1, B3, B5, B7, B8, B10 (races only), D1, D2, D4 (pauses only), D6 (no power cuts), D7, D9, D11 to D15, D17, D23, D36, D38, D41, D45 to D47, D54, D56, D57, D59, D60, D62, D73, D74, D76, D78, D80, D87 to D91, D95, D96 (PyIceberg only), D103, D104 (a stop only), D107 (from 0.5.0 only), D108, D110 to D116 |
+| Held in one probe | D10, D18 to D22, D24, D26, D27, D29 to D35, D39, D40, D42 to D44, D48 to D50, D52, D53, D55, D58 (not its budget), D61 (not the taking back), D63 to D72, D77, D79, D81 to D85, D92 (small objects, judged late), D93 (psql, psycopg, SQLAlchemy, pandas, ADBC), D94, D97, D98 (not `scripts/test` or every setting), D99 to D101, D105 (not later PostgreSQL), D106 (TLS forced on loopback) |
+| Held at a tenth of the size | B9 |
+| By inspection of its language only | B12 |
+| Seen as the documents say | N2, N7, N8, N9, N10 (the rollback), N12. N1 lost nothing with two wiped source disks. |
+| Not checked | B11, N11 and N13, which need a larger machine. D102, since no systemd runs here. D109. D8. D16 and D25, whose reader got no answers. N3 (only DDL in a replica's session was tried, and held) and N4. |
