@@ -14,6 +14,8 @@ Each ran on fresh seeds, on two to four cores of a busy machine. The minutes inc
 | The same | 18 | `5bf67911` | 1799511332000 | 800 | 14 | Eleven. |
 | The same | 15 | `5bf67911` | 1799512516000 | 800 | 14 | Ten. |
 | The same | 18 | `d60493ae` | 1799513375000 | 200 | 6 | Two. |
+| `SeededTransactionsTest` | 15, then 18 | `c70b11f9` | 1799600000 | 25, under both settings | 12 on each | No difference. |
+| The same | 15, then 18 | `3d32a825` | 1799610000 | 42, under both settings | 19 and 18 | No difference. |
 
 **Fixed.** About half of the sessions' differences were [commands that failed when they were prepared](bugs/command-failed-when-it-was-prepared.md). Only `d60493ae` has that fix. [Two more](bugs/failed-block-lost-its-portals.md) were mended later.
 
