@@ -346,11 +346,12 @@ class HeldTableTest {
         rig.sql("ALTER TABLE moods DROP CONSTRAINT moods_pkey");
         awaitPosition();
         long first = rig.epoch();
-        rig.sql("DELETE FROM a");
+        // Only a table that the same transaction has changed needs a resume to be indexed.
+        rig.sql("INSERT INTO a VALUES (0); DELETE FROM a");
         awaitPosition();
         long second = rig.epoch();
 
-        rig.sql("DELETE FROM b");
+        rig.sql("INSERT INTO b VALUES (0); DELETE FROM b");
         awaitPosition();
 
         assertThat(rig.epoch()).isEqualTo(second).isGreaterThan(first);

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidewater.base.Environment;
 import io.tidewater.capture.disk.JournaledMap;
 import io.tidewater.postgres.history.Bookmark;
+import io.tidewater.testkit.KnownBug;
 import io.tidewater.testkit.Slow;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -92,6 +93,21 @@ class RowSearchTest extends OnEachVersion {
 
         rig.assertMirrored();
         assertThat(rig.epoch()).isEqualTo(epoch);
+    }
+
+    @Test
+    @KnownBug(value = "A table that its transaction has changed is indexed only after a resume", failsWith = "resumes")
+    void soAreThoseThatTheTransactionHasInsertedInto() {
+        rig.sql("CREATE TABLE a AS SELECT 1 AS n; CREATE TABLE b AS TABLE a");
+        rig.start();
+        var _ = rig.settled();
+        long epoch = rig.epoch();
+
+        rig.sql(
+                "INSERT INTO a VALUES (2); DELETE FROM a WHERE n = 1; INSERT INTO b VALUES (2); DELETE FROM b WHERE n = 1");
+
+        rig.assertMirrored();
+        assertThat(rig.epoch() - epoch).as("resumes").isLessThan(2);
     }
 
     /** The first is streamed, so its rows are stored ahead of its commit. */
