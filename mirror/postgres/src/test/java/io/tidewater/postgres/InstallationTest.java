@@ -126,7 +126,7 @@ class InstallationTest extends OnEachVersion {
         try (SourceConnection link = database.connect();
                 SourceConnection reader = database.connect()) {
             // Readers that overlap let go only if new ones have been kept out for as long as one takes.
-            reader.run("BEGIN; TABLE public.t");
+            reader.run("BEGIN; SET LOCAL idle_in_transaction_session_timeout = 0; TABLE public.t");
             CompletableFuture<Void> readers = CompletableFuture.runAsync(
                     () -> {
                         Eventually.until("a lock has waited", () -> done.get() || reader.test("""
@@ -233,7 +233,7 @@ class InstallationTest extends OnEachVersion {
         rig.stopCapture();
         try (SourceConnection locker = SourceDatabase.of(rig.config()).connect();
                 SourceConnection link = SourceDatabase.of(rig.config()).connect()) {
-            locker.run("BEGIN; LOCK public.busy");
+            locker.run("BEGIN; SET LOCAL idle_in_transaction_session_timeout = 0; LOCK public.busy");
             assertThatThrownBy(() -> Installation.uninstall(link, _ -> {
                         throw new CancellationException();
                     }))

@@ -18,6 +18,7 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Generated queries get PostgreSQL's answers from a running cluster. {@code scripts/fuzz} runs other seeds. */
@@ -39,6 +40,7 @@ class FuzzIT {
     }
 
     @Test
+    @Timeout(1200) // The usual 600 s for each of its two passes.
     void noGeneratedQueryGetsAnotherAnswer(@TempDir Path folder) throws Exception {
         MirroredPostgres.with(folder, LOCALE, OPTIONS, Samples::create, Samples::change, both -> {
             for (QueryExecutor executor : QueryExecutor.values()) {
