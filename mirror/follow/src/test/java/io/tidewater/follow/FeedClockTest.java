@@ -19,6 +19,7 @@ import io.tidewater.table.schema.Restore;
 import io.tidewater.table.schema.SkippedPositions;
 import io.tidewater.table.schema.TableSchema;
 import io.tidewater.table.schema.Value;
+import io.tidewater.testkit.KnownBug;
 import io.tidewater.testkit.SeededEnvironment;
 import java.time.Duration;
 import java.util.List;
@@ -82,6 +83,22 @@ class FeedClockTest {
             assertThatCode(() -> snapshot.plan(feed(after(ChangeColumns.COMMIT_TIME, time))))
                     .doesNotThrowAnyException();
         }
+    }
+
+    /** With PostgreSQL, nothing may tell the restore from a restart. */
+    @Test
+    @KnownBug(value = "Skipped positions have no times", failsWith = "the read by time")
+    void norIfOnlyTheSkipIsKnown() {
+        written.publish(0);
+        written.skip(1000);
+        written.publish(0);
+        node.step();
+
+        Snapshot snapshot = node.latest(Database.LIVE).orElseThrow();
+
+        assertThat(catchThrowable(() -> snapshot.plan(feed(after(ChangeColumns.COMMIT_TIME, 500)))))
+                .as("the read by time")
+                .hasMessageContaining("restore");
     }
 
     private static Filter after(Column column, long value) {

@@ -93,8 +93,8 @@ class CopyTest extends OnEachVersion {
 
         rig.sql(
                 "UPDATE t SET n = 1 WHERE id <= 3",
-                "DROP TABLE t1",
                 "INSERT INTO t VALUES (3, 101, 2); TRUNCATE t3, t5; INSERT INTO t VALUES (3, 1, 3), (5, 1, 3)",
+                "DROP TABLE t1",
                 "CREATE TABLE again PARTITION OF t FOR VALUES IN (1); INSERT INTO t VALUES (1, 1, 4), (1, 50, 4)",
                 "UPDATE t SET n = n + 10 WHERE id = 1");
         rig.caughtUp();
@@ -120,6 +120,7 @@ class CopyTest extends OnEachVersion {
         int id = rig.published().tables().getFirst().id();
 
         rig.sql("DROP TABLE t1");
+        rig.caughtUp();
         gate.open();
 
         assertThat(MirrorRig.table(rig.assertMirrored(), "t").id())

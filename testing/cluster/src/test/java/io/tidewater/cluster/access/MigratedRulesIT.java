@@ -147,7 +147,11 @@ class MigratedRulesIT {
             }
             cluster.awaitPostgres();
             update(live, "RESET statement_timeout");
-            assertThat(outcome(live, "SELECT pass FROM passes")).isEqualTo("[{\"holder\": 1}]");
+            Eventually.until("the column is refilled", () -> {
+                String answer = outcome(live, "SELECT pass FROM passes");
+                assertThat(answer).isIn("[{\"holder\": 1}]", "55000");
+                return !answer.equals("55000");
+            });
         }
     }
 

@@ -156,7 +156,7 @@ class FeedHistoryIT {
                 "SELECT id FROM FEED WHERE (_position > (SELECT last READER)) IS TRUE",
                 "SELECT id FROM (SELECT 2 * _position p, id FROM FEED GROUP BY 1, 2) f WHERE p > (SELECT 2 * last READER)",
                 "SELECT id FROM FEED WHERE _position IN (SELECT last + n FROM (SELECT last READER) r, generate_series(1, "
-                        + span + ") n)",
+                        + Math.max(900_000, span) + ") n)",
                 "SELECT id FROM FEED WHERE _position > ANY (SELECT last READER)",
                 "SELECT id FROM FEED WHERE _position > ANY (ARRAY(SELECT last READER))",
                 "SELECT id FROM FEED WHERE _position > ALL (SELECT (SELECT last READER) UNION ALL SELECT 1)",

@@ -224,12 +224,14 @@ class CompanionIT {
     void aPartitionHasItsOwnNumbersOfColumns() throws SQLException {
         String numbers =
                 "SELECT column_name::text || ordinal_position FROM information_schema.columns WHERE table_name = 'legs_all' ORDER BY 1";
-        try (Connection live = cluster.mirror("live")) {
-            Eventually.until(
-                    "capture has described the partition",
-                    () -> outcome(live, numbers).toString().contains("a2"));
-            assertThat(rows(live, numbers)).containsExactly("a2", "b1");
+        for (String database : List.of("live", "applied")) {
+            try (Connection mirror = cluster.mirror(database)) {
+                Eventually.until(
+                        "capture has described the partition",
+                        () -> outcome(mirror, numbers).toString().contains("a2"));
+            }
         }
+        aScriptGetsTheSourcesAnswersInEachProtocol(numbers);
     }
 
     @Test
