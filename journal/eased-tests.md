@@ -6,7 +6,7 @@ A model that wrote none of these changes judged each one, by its history and by 
 
 | test | what was loose | now |
 |---|---|---|
-| `GuardTest` | An idle transaction was refused at four times the bound. | [The product was wrong](bugs/idle-transaction-held-log-without-bound.md). Another test there awaits the slot's release, and not only its confirmation, before it writes again. |
+| `GuardTest` | An idle transaction was refused at four times the bound. | [The product was wrong](bugs/idle-transaction-held-log-without-bound.md). The test now lets capture see each step of the log's growth, and writes at once after the rollback. A wait that another test had gained [hid a bug](bugs/guard-refused-beside-a-current-mirror.md), and is gone. |
 | `FuzzIT` | The companion hid errors of the dialect, and the judge's excuse held for any query. | [Two passes](bugs/fuzz-ran-without-the-companion.md). The first showed no hidden error. |
 | `RowSecurityTest` | It turned DuckDB's `join_filter_pushdown` off. | It runs the optimizers that ship. Its first form was wrong: DuckDB 1.5.6 hands a join's bounds across `OFFSET` to a table of its own, and loses a row. It hands none to a materialized scan or to a real one. |
 | `SeededMigrationsTest` | Under the default wait, a slow machine held tables, and those were not compared. | The long wait is back on both versions. The default one is a further test. |

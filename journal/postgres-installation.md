@@ -21,7 +21,7 @@
 | A new partition waited for the publication's lock | Partitions are published through their root. A pool of publications* would also help plain tables, but a slot cannot name one that is younger than its backlog. |
 
 The guard stops at half of `max_slot_wal_keep_size`, since it cannot refuse vacuum, other tables or a running statement. `source.max_backlog` first counted from the confirmed place, so that one forgotten
-transaction could not stop a healthy database. It [now counts from the slot's restart point](bugs/idle-transaction-held-log-without-bound.md).
+transaction could not stop a healthy database. Beside a long transaction it [now counts from the slot's restart point](bugs/idle-transaction-held-log-without-bound.md).
 
 ## PostgreSQL's regression scripts
 

@@ -6,11 +6,11 @@
 
 **Cause.** The bound counted only log that the mirror had not confirmed. PostgreSQL keeps all log since the oldest open transaction's first write.
 
-**Fix.** `source.max_backlog` counts all log that the slot holds, as its description says. So do the throttle, `status` and the metrics of the guard.
+**Fix.** [Beside a long transaction](guard-refused-beside-a-current-mirror.md), `source.max_backlog` counts all log that the slot holds, as its description says. So do the throttle, `status` and the metrics of the guard.
 PostgreSQL lets confirmed log go only at a restart point, which version 15 writes every 15 s. So capture writes one each second once the slot holds a quarter of the bound.
 
 **Tried first.** A second limit of four times the setting, and at least 256 MB, so that a long transaction would seldom stop the application. An independent check (a model) rejected it: who sizes the disk by the setting would still see it fill. The test had been changed to fit.
 
 **Test.** `GuardTest.logThatAnIdleTransactionHoldsCountsTowardsTheBound`, which has its first workload again.
 
-**Cost.** A transaction that stays open for the whole bound stops writes while the mirror is current: three minutes at the benchmark's peak, nine hours at 1 MB a second. After a catch-up, writes resume a few seconds later than they did. Under 3 MB of log a second and a bound of 32 MB, the slot held 12 MB at most on versions 15 and 18.
+**Cost.** A transaction that stays open for the whole bound stops writes while the mirror is current: three minutes at the benchmark's peak, nine hours at 1 MB a second. Under 3 MB of log a second and a bound of 32 MB, the slot held 12 MB at most on versions 15 and 18.

@@ -65,10 +65,12 @@ final class Housekeeper implements Copier.Requests, AutoCloseable {
     /**
      * What the database last said.
      *
+     * @param countedLog the bytes that count against {@code source.max_backlog}
      * @param standbySlotsBehind those that hold the stream back, and lacked the log of the tick before
      */
     record Health(
             long endOfLog,
+            long countedLog,
             SlotState slot,
             Collection<String> tablesLeftOut,
             List<OtherMirror> others,
@@ -234,14 +236,16 @@ final class Housekeeper implements Copier.Requests, AutoCloseable {
                         row -> row.getLong(1)));
                 losingIdentity.forEach(this::announce);
                 long endOfLog = SlotState.endOfLog(link);
+                long counted = LogBound.counted(link);
                 List<OtherMirror> others = OtherMirror.all(link);
                 List<String> behind =
                         Standbys.slotsBehind(link, health.map(Health::endOfLog).orElse(0L));
                 health = SlotState.find(link)
-                        .map(slot -> new Health(endOfLog, slot, missing, others, behind, environment.nanoTime()));
+                        .map(slot ->
+                                new Health(endOfLog, counted, slot, missing, others, behind, environment.nanoTime()));
                 tickOnRequest(link);
                 if (LogBound.isFillingUp(link)) {
-                    restartPoints.markNow(); // Log that the mirror has confirmed counts until the slot can let it go.
+                    restartPoints.markNow(); // The slot keeps confirmed log until the next one.
                 } else {
                     restartPoints.mark(endOfLog);
                 }

@@ -206,7 +206,7 @@ public final class PostgresCaptureNode implements Node {
         }
         long headroom = health.slot().bytesUntilLost().orElse(Long.MAX_VALUE);
         long retained = health.endOfLog() - health.slot().restartPoint();
-        if (backlog <= WARNING_SHARE * bound && retained > WARNING_SHARE * bound) {
+        if (backlog <= WARNING_SHARE * bound && health.countedLog() > WARNING_SHARE * bound) {
             warnings.add(
                     "PostgreSQL holds %d MB of log for the mirror, and source.max_backlog is %d MB. An open transaction keeps all log since its first write: end the oldest in pg_stat_activity or pg_prepared_xacts."
                             .formatted(retained >> 20, bound >> 20));

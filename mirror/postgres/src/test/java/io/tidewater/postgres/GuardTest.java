@@ -45,7 +45,7 @@ class GuardTest extends OnEachVersion {
         rig.sql("INSERT INTO outside VALUES (1)");
 
         rig.store.follow((verb, key) -> FaultyStore.Fault.NONE);
-        awaitHeldBelow(1 << 20);
+        awaitSlot();
         rig.sql("DELETE FROM t WHERE id > 1");
         assertThat(rig.contents()).isEqualTo(Map.of("t", List.of("1")));
 
@@ -65,14 +65,18 @@ class GuardTest extends OnEachVersion {
                 rig.tick();
                 rig.sql("SELECT pg_switch_wal()");
                 awaitSlot();
+                awaitMarkWithin(5 << 20);
             }
             assertRefused("INSERT INTO t DEFAULT VALUES", "source.max_backlog");
             rig.awaitProblem("An open transaction");
             assertThat(LogBound.measure(idle).orElseThrow().describe().getFirst())
                     .contains("is refusing writes");
+
+            // The slot still holds that log, but not for this young transaction.
+            idle.run("ROLLBACK; BEGIN; SELECT pg_current_xact_id()");
+            rig.sql("INSERT INTO t DEFAULT VALUES");
         }
         awaitHeldBelow(10 << 20);
-        rig.sql("INSERT INTO t DEFAULT VALUES");
     }
 
     @Test
@@ -310,7 +314,7 @@ class GuardTest extends OnEachVersion {
 
     private void growBacklogTo(int bytes, String slot) {
         rig.sql("""
-                SELECT pg_logical_emit_message(true, 'test', repeat('x', (%d - (pg_current_wal_lsn() - restart_lsn))::int))
+                SELECT pg_logical_emit_message(true, 'test', repeat('x', (%d - (pg_current_wal_lsn() - confirmed_flush_lsn))::int))
                 FROM pg_replication_slots WHERE slot_name = '%s'""".formatted(bytes, slot));
     }
 
@@ -327,6 +331,14 @@ class GuardTest extends OnEachVersion {
                 .cause()
                 .isInstanceOfSatisfying(
                         SQLException.class, e -> assertThat(e.getSQLState()).isEqualTo("53000"));
+    }
+
+    private void awaitMarkWithin(int bytes) {
+        String marked =
+                "SELECT pg_current_wal_lsn() - max(place::pg_lsn) <= %d FROM jsonb_object_keys(%s.log_marks()) place"
+                        .formatted(bytes, SourceDatabase.of(rig.config()).name());
+        Eventually.until(
+                "capture has seen the log grow", () -> rig.query(marked).contains("t"));
     }
 
     private void awaitHeldBelow(int bytes) {

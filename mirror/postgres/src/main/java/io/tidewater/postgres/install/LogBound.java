@@ -12,7 +12,7 @@ import java.util.Optional;
  * How near PostgreSQL is to refusing writes for the mirror's sake.
  *
  * @param backlog the log that the mirror has not confirmed, in bytes
- * @param used the log that the slot holds, which is more beside an open transaction
+ * @param used the log that counts against the nearer limit
  * @param room how much more may be written; negative past the bound
  * @param setByServer whether {@code max_slot_wal_keep_size} is the nearer limit
  * @param bytesPerSecond how fast log is being written
@@ -36,7 +36,9 @@ public record LogBound(
                 .query(
                         """
                         SELECT (@mirror@.settings() -> 'guard')::boolean, backlog, least(by_setting, by_server), by_server < by_setting,
-                          (SELECT pg_current_wal_lsn() - restart_lsn FROM pg_replication_slots WHERE slot_name = '@mirror@')
+                          CASE WHEN by_server < by_setting THEN (SELECT pg_current_wal_lsn() - restart_lsn
+                            FROM pg_replication_slots WHERE slot_name = '@mirror@')
+                          ELSE (@mirror@.settings() ->> 'max_backlog')::bigint - by_setting END
                         FROM @mirror@.log_room()
                         """,
                         row -> new LogBound(
@@ -62,10 +64,16 @@ public record LogBound(
         }
     }
 
+    /** The log that counts against {@code source.max_backlog}, in bytes. */
+    public static long counted(SourceConnection link) {
+        return link.number(
+                "SELECT coalesce((SELECT (@mirror@.settings() ->> 'max_backlog')::bigint - by_setting FROM @mirror@.log_room()), 0)");
+    }
+
     /** Whether the slot holds over a quarter of {@code source.max_backlog}. */
     public static boolean isFillingUp(SourceConnection link) {
         return link.test(
-                "SELECT EXISTS (SELECT FROM @mirror@.log_room() WHERE by_setting < 0.75 * (@mirror@.settings() ->> 'max_backlog')::bigint)");
+                "SELECT EXISTS (SELECT FROM pg_replication_slots WHERE slot_name = '@mirror@' AND pg_current_wal_lsn() - restart_lsn > (@mirror@.settings() ->> 'max_backlog')::bigint / 4)");
     }
 
     public boolean refusesWrites() {

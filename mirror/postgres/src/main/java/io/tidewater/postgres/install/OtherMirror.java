@@ -19,7 +19,7 @@ public record OtherMirror(String slot, boolean isRead, long backlog, double used
                 """
                 SELECT slot_name, EXISTS (SELECT FROM pg_replication_slots r WHERE active AND starts_with(r.slot_name, s.slot_name)),
                   backlog, CASE WHEN prosrc ~ '"guard": true' THEN greatest(
-                    held / greatest(1, substring(prosrc FROM '"max_backlog": ([0-9]{1,19})')::numeric),
+                    backlog / greatest(1, substring(prosrc FROM '"max_backlog": ([0-9]{1,19})')::numeric),
                     2 * held / greatest(1, held + safe_wal_size) * (safe_wal_size IS NOT NULL)::int) END
                 FROM pg_replication_slots s
                   LEFT JOIN (pg_proc JOIN pg_namespace n ON n.oid = pronamespace) ON nspname = slot_name AND proname = 'settings' AND pronargs = 0,

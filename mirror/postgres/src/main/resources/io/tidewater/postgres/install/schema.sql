@@ -40,7 +40,8 @@ FROM
       'former_notes',
       'aliases',
       'remembered',
-      'refusals'
+      'refusals',
+      'log_marks'
     ]
   ) name
 WHERE
