@@ -8,6 +8,7 @@ import io.tidewater.table.schema.AwaitedNames;
 import io.tidewater.table.schema.SourceView;
 import io.tidewater.table.schema.TableSchema;
 import io.tidewater.testkit.Eventually;
+import io.tidewater.testkit.KnownBug;
 import io.tidewater.testkit.Slow;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -267,6 +268,37 @@ class HiddenDdlTest extends OnEachVersion {
         assertThat(places).allSatisfy(place -> assertThat(servedAt(place)).containsAll(tables));
     }
 
+    @Test
+    void upkeepOfPartitionsClosesNothingWhileCaptureIsBehind() {
+        String detach = "ALTER TABLE # DETACH PARTITION #_1";
+        String attach = "ALTER TABLE # ATTACH PARTITION #_1 FOR VALUES IN (1)";
+        String drop = "DROP TABLE #_1";
+        Map<String, List<String>> cases = Map.of(
+                "concurrent", List.of(detach + " CONCURRENTLY", drop),
+                "plain", List.of(detach, drop),
+                "dropped", List.of("TRUNCATE #_1", drop),
+                "grown", List.of("CREATE TABLE #_2 PARTITION OF # FOR VALUES IN (2)", "ALTER TABLE # ADD d int"),
+                "altered", List.of(detach + " CONCURRENTLY", "ALTER TABLE #_1 ADD d int; " + drop));
+        cases.keySet().forEach(name -> rig.sql("""
+                CREATE TABLE # (id int PRIMARY KEY, c text) PARTITION BY LIST (id);
+                CREATE TABLE #_1 (LIKE # INCLUDING ALL)""".replace("#", name)));
+        rig.start();
+        rig.settled();
+        for (String statement : List.of(attach, detach, "BEGIN; SAVEPOINT s; " + attach + "; COMMIT")) {
+            cases.keySet().forEach(name -> rig.sql(statement.replace("#", name)));
+            rig.settled();
+        }
+        rig.stopCaptureButKeepItsDisk();
+        List<Long> places = new ArrayList<>(List.of(mark()));
+        cases.forEach((name, statements) -> statements.forEach(statement -> {
+            rig.sql(statement.replace("#", name));
+            places.add(mark());
+        }));
+        catchUp();
+
+        assertThat(places).allSatisfy(place -> assertThat(servedAt(place)).containsAll(cases.keySet()));
+    }
+
     /** No statement can stop a process between its commit and the release of its locks, so the snapshot runs ahead instead. */
     @Test
     void ddlCountsAsEndingOnceItIsVisibleAndUntilItHasGivenUpItsLocks() throws Exception {
@@ -359,6 +391,21 @@ class HiddenDdlTest extends OnEachVersion {
         catchUp();
 
         assertThat(servedAt(between)).as("what is served").containsExactlyInAnyOrder("marks", "sound");
+    }
+
+    @Test
+    @KnownBug(value = "A concurrent detachment overwrites who had attached the partition", failsWith = "what is served")
+    void norDoesAConcurrentDetachment() {
+        rig.sql(PARTED.replace("DEFAULT", "FOR VALUES IN (1)").replace("#", "t"));
+        rig.expectRepairs();
+        startAndFallBehind();
+        rig.unannounced("ALTER TABLE t DETACH PARTITION t_1");
+        long between = mark();
+        rig.unannounced("ALTER TABLE t ATTACH PARTITION t_1 FOR VALUES IN (1)");
+        rig.sql("ALTER TABLE t DETACH PARTITION t_1 CONCURRENTLY");
+        catchUp();
+
+        assertThat(servedAt(between)).as("what is served").containsExactly("marks");
     }
 
     private void assertAbsenceIsNotHiddenBy(String statement) {

@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
-import com.google.common.collect.Maps;
 import com.google.common.primitives.Longs;
 import io.tidewater.base.Json;
 import io.tidewater.postgres.install.Receipts;
@@ -18,12 +17,11 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiPredicate;
-import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /** What the DDL whose notices are on their way has covered up in the catalog. See {@code keep_found} in {@code outline.sql}. */
 final class Covers {
-    static final Covers NONE = new Covers((_, _) -> false);
+    static final Covers NONE = new Covers((_, _) -> false, Map.of());
 
     /**
      * @param overwritten the transactions that committed while the statement waited for its lock, and whose work it overwrote
@@ -33,24 +31,31 @@ final class Covers {
 
     private record Statement(long writer, List<Long> overwritten) {}
 
+    private record Attachment(long writer, long attacher) {}
+
     private record Row(long writer, long relation, String found) {}
 
     /** Whether a transaction's notices have yet to come after the commit that ends at a place. */
     private final BiPredicate<Long, Long> isAwaited;
 
+    /** See {@link Receipts#transactions}. */
+    private final Map<Long, Long> transactions;
+
     private final Set<Long> changedLayouts = new HashSet<>();
     private final Map<Long, FoundView> firstViews = new HashMap<>();
-    private final Map<Long, Long> firstAttachers = new HashMap<>();
+    private final ListMultimap<Long, Attachment> attachments = ArrayListMultimap.create();
     private final ListMultimap<Long, Statement> waiters = ArrayListMultimap.create();
 
-    private Covers(BiPredicate<Long, Long> isAwaited) {
+    private Covers(BiPredicate<Long, Long> isAwaited, Map<Long, Long> transactions) {
         this.isAwaited = isAwaited;
+        this.transactions = transactions;
     }
 
     /** Comes after {@link Receipts#awaited}. */
     static Covers awaited(Receipts receipts, Collection<Long> relations, long endOfCommit) {
         Map<Long, Long> places = receipts.firstPlaces();
-        var covers = new Covers((writer, end) -> receipts.isAwaited(places.getOrDefault(writer, 0L), end));
+        var covers = new Covers(
+                (writer, end) -> receipts.isAwaited(places.getOrDefault(writer, 0L), end), receipts.transactions());
         receipts
                 .link()
                 .query("""
@@ -69,7 +74,8 @@ final class Covers {
         }
         Covered covered = Json.parse(row.found().getBytes(UTF_8), Covered.class);
         covered.view().ifPresent(view -> firstViews.putIfAbsent(-row.relation(), view));
-        covered.attacher().ifPresent(attacher -> firstAttachers.putIfAbsent(-row.relation(), attacher));
+        covered.attacher()
+                .ifPresent(attacher -> attachments.put(-row.relation(), new Attachment(row.writer(), attacher)));
         if (!covered.overwritten().isEmpty()) {
             waiters.put(-row.relation(), new Statement(row.writer(), covered.overwritten()));
         }
@@ -79,14 +85,22 @@ final class Covers {
         return changedLayouts.contains(table);
     }
 
-    /**
-     * Whether a partition that is about to go was no longer attached as the mirror knows it.
-     *
-     * @param writers the transactions that have written notices
-     */
-    boolean foundDetachment(SourceTable table, Supplier<Set<Long>> writers) {
-        return Maps.difference(firstAttachers, table.ties().attached()).entriesDiffering().values().stream()
-                .anyMatch(attacher -> !writers.get().contains(attacher.leftValue()));
+    /** Whether a partition that is about to go was no longer attached as the mirror knows it. */
+    boolean foundDetachment(SourceTable table) {
+        return table.ties().attached().entrySet().stream()
+                .anyMatch(known -> nextAttacher(known.getKey(), known.getValue())
+                        // The first half of a concurrent detachment writes the same row, and has a notice.
+                        .filter(found -> !found.equals(known.getValue()) && !transactions.containsKey(found))
+                        .isPresent());
+    }
+
+    /** The one that was found first after the known attachment. After a restart, earlier statements seem awaited too. */
+    private Optional<Long> nextAttacher(long partition, long known) {
+        long attaching = transactions.getOrDefault(known, known);
+        return attachments.get(partition).reversed().stream()
+                .takeWhile(it -> it.writer() != attaching)
+                .map(Attachment::attacher)
+                .reduce((_, earlier) -> earlier);
     }
 
     /** A view as the first statement found it. */

@@ -220,7 +220,7 @@ final class UnseenDdl {
                                     staleDescription(known, now, earlier, covered).stream(),
                                     covered.blindSpots(known).stream(),
                                     Stream.of(new BriefClosures.Cause(oid, _ -> true))
-                                            .filter(_ -> covered.foundDetachment(known, writers)),
+                                            .filter(_ -> covered.foundDetachment(known)),
                                     rewrittenBeforeLeaving(known, now, rewritten, awaited, endOfCommit))
                             .toList());
             if (now != null && now.mayBeRefreshedUnseen(table.get().source(), wrote)) {

@@ -184,6 +184,13 @@ public final class Receipts implements AutoCloseable {
                 WHERE relation IS NOT NULL GROUP BY 1""", row -> Map.entry(row.getLong(1), row.getLong(2))));
     }
 
+    /** By each transaction and subtransaction that wrote a notice, the whole transaction. */
+    public Map<Long, Long> transactions() {
+        return ImmutableMap.copyOf(link().query("""
+                SELECT id::text::bigint, xid(max(writer))::text::bigint FROM @mirror@.receipts, unnest(ARRAY[xid(writer), subtransaction]) id
+                WHERE id IS NOT NULL GROUP BY 1""", row -> Map.entry(row.getLong(1), row.getLong(2))));
+    }
+
     /** Whether another node has taken the slot past a commit, and so may have deleted the receipts that follow it. */
     public boolean areOvertaken(long endOfCommit) {
         return SlotState.find(link())
