@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 
 import io.tidewater.cluster.TestCluster;
 import io.tidewater.testkit.Eventually;
+import io.tidewater.testkit.KnownBug;
 import io.tidewater.testkit.TestPostgres;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -262,6 +263,20 @@ class FeedHistoryIT {
                         .replace("READER", "FROM readers WHERE name = '%s'")
                         .replace("FIRST", "" + first)
                 + " AND id IS NOT NULL";
+    }
+
+    @Test
+    @KnownBug(value = "The default of a correlated subquery always counts as a bound", failsWith = "no reader takes it")
+    void aDefaultThatNoReaderTakesStopsNobody() throws SQLException {
+        change("CREATE TABLE posts (id int PRIMARY KEY)", "INSERT INTO posts VALUES (1)");
+        change(
+                "CREATE TABLE followers (name text PRIMARY KEY, last bigint); INSERT INTO followers VALUES ('a', %d)"
+                        .formatted(position()),
+                "DROP TABLE posts; CREATE TABLE posts (id int PRIMARY KEY); INSERT INTO posts VALUES (9)");
+
+        assertThat(read("live", """
+                SELECT id FROM followers f JOIN "posts$changes"
+                ON _position > coalesce((SELECT last FROM followers WHERE name = f.name), 1) WHERE id IS NOT NULL""")).as("no reader takes it").containsExactly("9");
     }
 
     @Test
