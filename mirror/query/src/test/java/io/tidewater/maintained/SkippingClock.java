@@ -11,7 +11,13 @@ import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 
 /** The real environment, in which a test can let time pass at once. */
-record SkippingClock(AtomicLong skippedNanos) implements Environment {
+class SkippingClock implements Environment {
+    final AtomicLong skippedNanos;
+
+    SkippingClock(AtomicLong skippedNanos) {
+        this.skippedNanos = skippedNanos;
+    }
+
     @Override
     public long nanoTime() {
         return SYSTEM.nanoTime() + skippedNanos.get();

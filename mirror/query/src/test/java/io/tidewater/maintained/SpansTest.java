@@ -88,7 +88,7 @@ class SpansTest {
         var none = new Policy(
                 0, 1, 0, 1, Duration.ZERO, Duration.ZERO, 1, Duration.ZERO, Duration.ZERO, builds, Duration.ZERO);
         var skipped = new AtomicLong();
-        var clock = new SkippingClock(skipped);
+        var clock = new StandingClock(skipped);
         try (MirrorFollower mirror = history.follower();
                 var node = new ShapedNode(
                         dir.resolve("a"), mirror, new MemoryStore(), ShapedNode.eager(builds, Duration.ZERO), clock);
@@ -98,12 +98,17 @@ class SpansTest {
             List<Instant> window = List.of(
                     Instant.ofEpochSecond(60 * history.minute() - 3000),
                     Instant.ofEpochSecond(60 * history.minute() + 3000));
-            Eventually.until("twenty answers have come from the shape", () -> {
-                IntStream.range(0, 3).forEach(_ -> history.advance());
-                skipped.addAndGet(Duration.ofSeconds(2).toNanos());
-                assertThat(outcome(kept, QUERIES.get(8), window)).isEqualTo(outcome(scanned, QUERIES.get(8), window));
-                return node.hits() >= 20;
-            });
+            while (node.hits() < 20) {
+                long hits = node.hits();
+                Eventually.until("another answer has come from the shape", () -> {
+                    IntStream.range(0, 3).forEach(_ -> history.advance());
+                    skipped.addAndGet(Duration.ofSeconds(2).toNanos());
+                    assertThat(outcome(kept, QUERIES.get(8), window))
+                            .isEqualTo(outcome(scanned, QUERIES.get(8), window));
+                    return node.hits() > hits;
+                });
+            }
+            assertThat(clock.hasSeenRest()).isTrue();
             assertThat(node.shapes.problems()).isEmpty();
         }
     }
