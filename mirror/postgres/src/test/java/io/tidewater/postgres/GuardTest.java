@@ -23,12 +23,19 @@ import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** The bound on the log that PostgreSQL holds for the mirror. */
 @Slow
 class GuardTest extends OnEachVersion {
+    /** Vacuuming an earlier test's database can write more log than the small bounds here allow. */
+    @BeforeEach
+    void stopAutovacuum() {
+        rig.sql("ALTER SYSTEM SET autovacuum = off", "SELECT pg_reload_conf()");
+    }
+
     @Test
     void pastTheBoundTheGuardRefusesWritesUntilTheMirrorHasCaughtUp() {
         rig.sql("CREATE TABLE t (id int PRIMARY KEY); CREATE TABLE outside (id int)");
@@ -59,7 +66,7 @@ class GuardTest extends OnEachVersion {
         rig.set("source.max_backlog", "40MB");
         rig.start();
         try (SourceConnection idle = SourceDatabase.of(rig.config()).connect()) {
-            idle.run("BEGIN; INSERT INTO public.t DEFAULT VALUES");
+            idle.run("BEGIN; SET LOCAL idle_in_transaction_session_timeout = 0; INSERT INTO public.t DEFAULT VALUES");
             rig.sql("INSERT INTO t DEFAULT VALUES");
             for (int segment = 0; segment < 4; segment++) {
                 rig.tick();
