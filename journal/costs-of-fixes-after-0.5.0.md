@@ -36,3 +36,30 @@ A transaction of 5M rows that had to be read again held other commits back for 3
 
 Staleness was about 30 ms worse in each pair. The extra read for each entry of the log may be why. The first run of 0.5.0 again missed its gate for commits, with a p99 of 347 ms. All others passed every gate.
 The companion, Iceberg, row security and later commits were not measured.
+
+## With the fixes up to `b71a2144`
+
+`ea7b87a2` and `b71a2144` ran the same two commands in turn, three times each, with 25 s each of warm-up and load. Every run is shown, in order. The first three rows are the totals of `bench`.
+
+| figure | 0.5.0 | with the fixes |
+|---|---|---|
+| Commit p99, ms | 7,594, 7,975, 26.0 | 26.8, 28.0, 62.0 |
+| Dashboard p99, ms | 29.7, 19.0, 9.2 | 9.4, 10.7, 12.9 |
+| Staleness p99, s | 1.73, 1.62, 1.38 | 1.39, 1.39, 1.41 |
+| Every gate passed | no, no, yes | yes, yes, yes |
+| An insert of 5M rows, open for, s | 10.8, 9.6, 8.6 | 13.3, 11.3, 10.9 |
+| The insert, readable after its commit, s | 11.1, 10.3, 10.8 | 10.4, 9.1, 8.9 |
+| Other commits' worst staleness while it was open, s | 5.7, 4.8, 4.7 | 5.6, 4.8, 5.3 |
+| An update of them, open for, s | 19.1, 16.6, 17.3 | 22.9, 17.1, 18.2 |
+| The update, readable after its commit, s | 4.6, 5.7, 5.2 | 3.3, 7.2, 5.3 |
+| Other commits' worst staleness while it was open, s | 3.1, 3.8, 3.4 | 3.3, 4.8, 3.9 |
+| Processor time of the whole run, s | 2,058, 1,749, 1,802 | 1,900, 1,865, 1,865 |
+| The processors' wait for the host, s | 330, 530, 40 | 99, 48, 90 |
+
+The first two runs of 0.5.0 missed their gate for commits, and the first also had only 91.1% of its commits acknowledged. Their processors waited over three times as long for the host as in any other run, so they show no gain from the fixes.
+That leaves one run of 0.5.0 to compare with. Every run with the fixes was worse than it: by 0.8 to 36 ms for commits, 0.2 to 3.7 ms for dashboards, 11 to 31 ms for staleness, and 3 to 5% in processor time. They all waited longer for the host too, so these runs cannot tell a cost from noise.
+
+The insert stayed open 1.7 to 2.5 s longer in each pair, and was readable 0.7 to 1.9 s sooner after its commit. From its start until it was readable, that is 0.4 to 1.8 s longer. The update stayed open 0.5 to 3.8 s longer, and other commits were 0.2 to 1.0 s staler meanwhile. The cause was not looked for.
+`bench-postgres-giant` exited 0 in all six runs, with the mirror equal to the source. No small commit was more than 11.0 s stale.
+
+Not measured: 25,000 commits a second, the companion, Iceberg, row security, DDL in the source, the statistics of floats, each fix on its own, and commits after `b71a2144`.

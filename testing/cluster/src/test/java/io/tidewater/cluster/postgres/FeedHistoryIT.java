@@ -280,6 +280,16 @@ class FeedHistoryIT {
     }
 
     @Test
+    @KnownBug(value = "A table that began empty counts as having been open", failsWith = "nobody could read it before")
+    void theFeedOfATableThatGotItsKeyInItsFirstTransactionStartsAtZero() throws SQLException {
+        change("""
+                BEGIN; CREATE TABLE drafts (id int, v int); INSERT INTO drafts VALUES (1, 1);
+                ALTER TABLE drafts ADD PRIMARY KEY (id); UPDATE drafts SET v = 2; COMMIT""");
+
+        assertThat(after("drafts", 0)).as("nobody could read it before").doesNotContain(MISSED);
+    }
+
+    @Test
     void onceEntriesAreMissingAConditionIsUnderstoodOrRefused() throws SQLException {
         change("CREATE TABLE tasks (id int PRIMARY KEY)");
         long behind = position();
