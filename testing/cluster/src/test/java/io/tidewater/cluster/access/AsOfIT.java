@@ -239,6 +239,7 @@ class AsOfIT {
     }
 
     @Test
+    @Order(1) // Once another test has excluded anything, new tables are withheld.
     void aLaterViewInAGrantedSchemaLendsNothingThatWasReplacedBeforeIt() throws SQLException {
         update(source, """
                 CREATE SCHEMA shelf; CREATE TABLE shelf.empty (); CREATE VIEW rate AS SELECT 9 AS pay;
