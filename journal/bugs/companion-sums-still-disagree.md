@@ -14,4 +14,4 @@
 
 **Not chosen.** Sorting by all columns would compute those of a view that the statement never uses, and meet their errors. So a column that is added only under an alias from a list may still come in two orders.
 
-**What stays.** The companion rounds after each row and the mirror once, so the two can differ. An exact sum in the companion would need a compiled function, and would no longer have the source's digits.
+**What stays.** The companion rounds after each row and the mirror once, so the two can differ. An exact sum in the companion would need a compiled function, and would no longer have the source's digits. `CompanionIT.aSumOfFloatsIsTheMirrorsOwn` is marked as expected to fail.

@@ -73,6 +73,7 @@ public final class Excerpt {
     private final RelationDeclarations relations;
     private final FunctionDeclarations functions = new FunctionDeclarations(this);
     private final Set<String> brought;
+    private final Set<ObjectName> bound;
     private final Set<ObjectName> names = new HashSet<>();
     private final Map<ObjectName, Declaration> declarations = new LinkedHashMap<>();
     private final Map<String, PgException> refusals = new LinkedHashMap<>();
@@ -101,6 +102,7 @@ public final class Excerpt {
             Set<ObjectName> bound) {
         this.source = source;
         this.brought = brought;
+        this.bound = bound;
         this.equipment = equipment;
         relations = new RelationDeclarations(this, pushesConditions);
         collations = new CollationDeclarations(source.catalog().collations(), collationVersion);
@@ -201,11 +203,25 @@ public final class Excerpt {
             return scan;
         }
         SqlText text = SqlText.of(scan);
-        return viewsAddUp
-                        || ScanOrder.mattersTo(texts.getFirst())
-                        || definitionsMention(ScanOrder.relationOf(text).name())
-                ? order.sorted(text, this::hasWord)
-                : scan;
+        ObjectName relation = ScanOrder.relationOf(text);
+        if (!viewsAddUp && !ScanOrder.mattersTo(texts.getFirst()) && !definitionsMention(relation.name())) {
+            return scan;
+        }
+        return order.sorted(text, isScannedOnce(relation) ? _ -> false : this::hasWord);
+    }
+
+    /** Whether no other scan can ask for other columns of it. */
+    private boolean isScannedOnce(ObjectName relation) {
+        SqlText statement = texts.getFirst();
+        long uses = statement
+                .words()
+                .filter(index -> statement.at(index).text().equals(relation.name())
+                        && !statement.at(index + 1).isSymbol("."))
+                .count();
+        return uses == 1
+                && !bound.contains(relation)
+                && !definitionsMention(relation.name())
+                && !hasWord("materialized");
     }
 
     /** Those of the statement and of all that it may call or compute. */

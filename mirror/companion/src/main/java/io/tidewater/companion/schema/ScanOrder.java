@@ -44,7 +44,7 @@ final class ScanOrder {
         return ObjectName.type(scan.at(from + 1).text(), scan.at(from + 3).text());
     }
 
-    /** @param isNamed whether the statement may use a column. Without a key, all its scans go by those, whichever each one reads. */
+    /** @param isNamed whether another scan of the statement may read a column. Without a key, all scans go by those. */
     String sorted(SqlText scan, Predicate<String> isNamed) {
         Columns columns = relations.getOrDefault(relationOf(scan), new Columns(List.of(), Map.of(), false));
         Stream<String> names = columns.key.isEmpty()

@@ -9,6 +9,7 @@ import com.google.common.base.Equivalence;
 import com.google.common.base.Splitter;
 import io.tidewater.cluster.TestCluster;
 import io.tidewater.testkit.Eventually;
+import io.tidewater.testkit.KnownBug;
 import io.tidewater.testkit.ResultRows;
 import io.tidewater.testkit.TestPostgres;
 import io.tidewater.testkit.corpus.Corpus;
@@ -101,6 +102,31 @@ class CompanionIT {
     @MethodSource("tenantScripts")
     void aTenantGetsWhatItsRoleGetsAtTheSource(String script) throws SQLException {
         compare(script, "pool", tenantUrl, "");
+    }
+
+    @Test
+    @KnownBug(value = "Scans of one view are sorted by each column whose name the statement has", failsWith = "22P02")
+    void aSumOverAViewThatIsReadTwiceSkipsAnUnreadColumn() throws SQLException {
+        try (Connection live = cluster.mirror("live")) {
+            assertThat(
+                            outcome(
+                                    live,
+                                    "SELECT sum(place) AS grade, hashtext('') FROM graded_drifts WHERE place IN (SELECT place FROM graded_drifts)"))
+                    .extracting(it -> it instanceof Equivalence.Wrapper<?> error
+                            ? ((SQLException) error.get()).getSQLState()
+                            : "rows")
+                    .isEqualTo("rows");
+        }
+    }
+
+    @Test
+    @KnownBug(value = "The companion rounds after each row, and the mirror once", failsWith = "the mirror's own sum")
+    void aSumOfFloatsIsTheMirrorsOwn() throws SQLException {
+        try (Connection live = cluster.mirror("live")) {
+            assertThat(TestCluster.rows(live, "SELECT sum(height) + 0 * hashtext('') FROM low_tides"))
+                    .as("the mirror's own sum")
+                    .isEqualTo(TestCluster.rows(live, "SELECT sum(height) FROM low_tides"));
+        }
     }
 
     private static void compare(String script, String role, String mirrorUrl, String options) throws SQLException {

@@ -97,6 +97,7 @@ CREATE VIEW highest_tides AS SELECT * FROM tides WHERE id <= 3000 ORDER BY heigh
 CREATE TABLE drifts AS SELECT id % 5 AS place, md5(id::text) AS name, sin(id) * 1e6 AS x FROM generate_series(1, 3000) id;
 CREATE VIEW all_drifts AS TABLE drifts; CREATE VIEW placed_drifts AS TABLE drifts ORDER BY place; CREATE VIEW low_tides AS SELECT * FROM tides WHERE id <= 3000;
 CREATE VIEW drifts_or_none AS SELECT place, x FROM drifts WHERE place = 4 UNION ALL SELECT -1, -1e9;
+CREATE VIEW graded_drifts AS SELECT *, name::int AS grade FROM (TABLE drifts UNION ALL TABLE drifts) d; CREATE VIEW graded_tides AS SELECT *, (place || 'x')::int AS grade FROM (TABLE low_tides UNION ALL TABLE low_tides) t;
 CREATE TABLE legs (a int, b int) PARTITION BY LIST (a); CREATE TABLE legs_all (b int, a int); ALTER TABLE legs ATTACH PARTITION legs_all DEFAULT;
 CREATE ROLE club; CREATE ROLE sponsor; GRANT club TO sponsor WITH ADMIN true; GRANT club TO pool; GRANT club TO pool GRANTED BY sponsor;
 CREATE TABLE twice_granted AS SELECT generate_series(1, 3) AS id; GRANT SELECT ON twice_granted TO pool; ALTER TABLE twice_granted ENABLE ROW LEVEL SECURITY;

@@ -65,5 +65,9 @@ SELECT count(last), hashtext('') FROM (SELECT place, max(name) AS last, sum(x) s
 SELECT sum(height), hashtext('') FROM low_tides
 SELECT sum(place), hashtext('') FROM (TABLE drifts_or_none LIMIT 3) t
 SELECT sum(place), hashtext('') FROM (SELECT place FROM placed_drifts OFFSET 2990) t
+SELECT sum(place) AS grade, hashtext('') FROM graded_drifts
+SELECT sum(graded_tides.id * r.grade), hashtext('') FROM graded_tides, (SELECT 2 AS grade) r
+WITH d AS NOT MATERIALIZED (TABLE drifts) SELECT count(last), hashtext('') FROM (SELECT place, max(name) AS last, sum(x) s FROM d GROUP BY 1) a JOIN (SELECT place, sum(x) s FROM d GROUP BY 1) b USING (place, s)
+CREATE TEMP VIEW d AS TABLE drifts ;; SELECT count(last), hashtext('') FROM (SELECT place, max(name) AS last, sum(x) s FROM d GROUP BY 1) a JOIN (SELECT place, sum(x) s FROM drifts GROUP BY 1) b USING (place, s)
 SET search_path = public, ext ;; SELECT round(earth_distance(ll_to_earth(id, 0), ll_to_earth(0, 0))) FROM customers ORDER BY 1
 SET app.x = 7 ;; SELECT told('app.x'), told('app.y')
