@@ -32,4 +32,4 @@ One tenant of a pool, or one user, flooded a node on four shared cores, while ot
 The companion's queue was by user alone. What its statement will read is not known beforehand, so its tenant goes by the settings that the session's plans have read, or else by all custom ones.
 It got a fifth place, so that a lone user keeps three. The memory for unread results is now shared by tenant too.
 
-**Left open.** Why the large groupings slowed the others tenfold was not found. A half-read result in the worker can be ended only for another user, not for another tenant.
+**Left open.** Why the large groupings slowed the others tenfold was not found.

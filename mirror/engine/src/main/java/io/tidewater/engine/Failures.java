@@ -40,7 +40,7 @@ public final class Failures {
     static PgException resultEnded() {
         return new PgException(
                         SqlState.OUT_OF_MEMORY,
-                        "this result was ended, because other users needed the memory that it held")
+                        "this result was ended, because other queries needed the memory that it held")
                 .withHint("Read large results without long pauses, and close cursors that are no longer read.");
     }
 

@@ -13,22 +13,22 @@ import java.util.stream.Collectors;
 
 /**
  * The worker's results that are read in part. They keep their hash tables in the heavy lane's memory for as long as their
- * clients like, so a user who finds no room there may end those of others, until they hold only a quarter of it.
+ * clients like, so a tenant who finds no room there may end those of others, until they hold only a quarter of it.
  */
 final class PausedResults {
     /** A result that is being read pauses too. */
     private static final Duration PAUSE = Duration.ofSeconds(2);
 
     final class Result implements AutoCloseable {
-        private final String user;
+        private final Tenant tenant;
         private final Outcome.Streaming rows;
         private final long bytes;
         private final Lock inUse = new ReentrantLock();
         private volatile long usedNanos = System.nanoTime();
         private boolean closed;
 
-        private Result(String user, Outcome.Streaming rows, long bytes) {
-            this.user = user;
+        private Result(Tenant tenant, Outcome.Streaming rows, long bytes) {
+            this.tenant = tenant;
             this.rows = rows;
             this.bytes = bytes;
         }
@@ -83,30 +83,31 @@ final class PausedResults {
     }
 
     /** @param bytes by how much the lane's memory grew while it started, which other queries can distort */
-    Result add(String user, Outcome.Streaming rows, long bytes) {
-        var result = new Result(user, rows, Math.max(0, bytes));
+    Result add(Tenant tenant, Outcome.Streaming rows, long bytes) {
+        var result = new Result(tenant, rows, Math.max(0, bytes));
         open.add(result);
         return result;
     }
 
     /**
-     * For a user whose query has run out of memory. Returns whether it ended any result.
+     * For a tenant whose query has run out of memory. Returns whether it ended any result.
      *
      * @param alone whether no query is at work in the lane, so that open results hold all that is used
      */
-    synchronized boolean makeRoomFor(String user, boolean alone) {
-        Map<String, Long> byUser = open.stream()
-                .collect(Collectors.groupingBy(result -> result.user, Collectors.summingLong(result -> result.bytes)));
+    synchronized boolean makeRoomFor(Tenant tenant, boolean alone) {
+        Map<Tenant, Long> byTenant = open.stream()
+                .collect(
+                        Collectors.groupingBy(result -> result.tenant, Collectors.summingLong(result -> result.bytes)));
         List<Result> others = open.stream()
-                .filter(result -> !result.user.equals(user))
-                .sorted(Comparator.<Result>comparingLong(result -> byUser.getOrDefault(result.user, 0L))
+                .filter(result -> !result.tenant.equals(tenant))
+                .sorted(Comparator.<Result>comparingLong(result -> byTenant.getOrDefault(result.tenant, 0L))
                         .thenComparingLong(result -> result.bytes)
                         .reversed())
                 .toList();
         long estimate = others.stream().mapToLong(result -> result.bytes).sum();
         boolean ended = false;
         for (Result result : others) {
-            long counted = lane.measure() - byUser.getOrDefault(user, 0L);
+            long counted = lane.measure() - byTenant.getOrDefault(tenant, 0L);
             if ((alone ? counted : Math.min(counted, estimate)) <= shareBytes) {
                 break;
             }

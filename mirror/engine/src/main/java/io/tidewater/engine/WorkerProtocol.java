@@ -1,5 +1,6 @@
 package io.tidewater.engine;
 
+import com.google.common.collect.ImmutableMap;
 import io.tidewater.engine.duckdb.DuckQuery;
 import io.tidewater.engine.duckdb.DuckType;
 import io.tidewater.pgsql.PgException;
@@ -7,6 +8,7 @@ import io.tidewater.pgsql.SqlState;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -136,6 +138,19 @@ final class WorkerProtocol {
             case 'd' -> Double.longBitsToDouble(link.readLong());
             default -> link.readString();
         };
+    }
+
+    static void write(Wire link, Tenant tenant) {
+        link.writeString(tenant.user())
+                .writeList(
+                        List.copyOf(tenant.settings().entrySet()),
+                        setting -> link.writeString(setting.getKey()).writeString(setting.getValue()));
+    }
+
+    static Tenant readTenant(Wire link) {
+        return new Tenant(
+                link.readString(),
+                ImmutableMap.copyOf(link.readList(() -> Map.entry(link.readString(), link.readString()))));
     }
 
     static void write(Wire link, DuckType type) {

@@ -101,10 +101,8 @@ final class WorkerRun implements Outcome.Streaming {
     }
 
     private @Nullable Outcome begin(Order lane, Job.Call call, List<Scan> scans) {
-        link.writeChoice(lane)
-                .writeLong(feed.id())
-                .writeString(query.user())
-                .writeList(scans, scan -> link.writeLong(scan.estimatedRows()));
+        WorkerProtocol.write(link.writeChoice(lane).writeLong(feed.id()), query.tenant());
+        link.writeList(scans, scan -> link.writeLong(scan.estimatedRows()));
         WorkerProtocol.write(link, call);
         Reply reply = receive();
         if (reply == Reply.OUTGROWN) {

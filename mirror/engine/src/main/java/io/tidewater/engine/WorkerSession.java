@@ -120,7 +120,7 @@ final class WorkerSession {
 
     private void start(Order lane) {
         long id = link.readLong();
-        String user = link.readString();
+        Tenant tenant = WorkerProtocol.readTenant(link);
         List<Long> estimates = link.readList(link::readLong);
         Job.Call call = WorkerProtocol.readCall(link);
         List<FedSource> sources = IntStream.range(0, estimates.size())
@@ -137,7 +137,7 @@ final class WorkerSession {
         Outcome outcome = lane == Order.RUN_QUICK
                 ? worker.admission.trial(
                         Stage.QUICK, started, () -> LaneRun.whole(worker.quick, call, sources, started))
-                : runHeavy(user, () -> LaneRun.start(worker.heavy, call, sources, started));
+                : runHeavy(tenant, () -> LaneRun.start(worker.heavy, call, sources, started));
         switch (outcome) {
             case null -> {
                 finish();
@@ -150,19 +150,19 @@ final class WorkerSession {
                 link.writeList(rows.batches(), batch -> BatchCodec.write(link, batch));
             }
             case Outcome.Streaming streaming -> {
-                result = worker.paused.add(user, streaming, worker.heavy.measure() - bytesBefore);
+                result = worker.paused.add(tenant, streaming, worker.heavy.measure() - bytesBefore);
                 describe(Reply.STREAMING, streaming, streaming.bytesAhead());
             }
         }
     }
 
-    private Outcome runHeavy(String user, Supplier<Outcome> start) {
+    private Outcome runHeavy(Tenant tenant, Supplier<Outcome> start) {
         while (true) {
             try {
                 return worker.admission.turn(Stage.LONG, query, start);
             } catch (PgException e) {
                 if (e.state() != SqlState.OUT_OF_MEMORY
-                        || !worker.paused.makeRoomFor(user, worker.admission.isHeavyLaneIdle())) {
+                        || !worker.paused.makeRoomFor(tenant, worker.admission.isHeavyLaneIdle())) {
                     throw e;
                 }
             }

@@ -25,6 +25,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CancellationException;
@@ -37,10 +38,13 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /** The engine on DuckDB's own SQL, which no client can send: what holds even if the translator lets something by. */
 @Slow
@@ -278,9 +282,13 @@ class QueryEngineTest {
                 () -> Processes.bytes(worker, "VmData") < 1 << 30);
     }
 
-    @Test
-    void pausedResultsGiveWayToAnotherUsersQuery() {
+    static Stream<Tenant> otherTenants() {
+        return Stream.of(Tenant.of("ben"), new Tenant("ana", Map.of("app.tenant", "2")));
+    }
 
+    @ParameterizedTest
+    @MethodSource("otherTenants")
+    void pausedResultsGiveWayToAnotherTenantsQuery(Tenant other) {
         List<Answer> paused = new ArrayList<>();
         try {
             for (int rows = 1_000_000; rows > 20_000; ) {
@@ -288,7 +296,7 @@ class QueryEngineTest {
                         .formatted(rows);
                 var job = new Job(new Job.Call(new DuckQuery(holding, List.of()), List.of()), List::of, null);
                 try {
-                    paused.add(engine.run(job, new RunningQuery("ben", Cancellation.NONE)));
+                    paused.add(engine.run(job, new RunningQuery(other, Cancellation.NONE)));
                 } catch (PgException e) {
                     assertThat(e.state()).isEqualTo(SqlState.OUT_OF_MEMORY);
                     rows /= 2;
@@ -300,7 +308,7 @@ class QueryEngineTest {
                     () -> catchThrowable(() -> sum("SELECT count(DISTINCT range) FROM range(3000000)")) == null);
 
             assertThat(paused)
-                    .anySatisfy(answer -> assertThatThrownBy(answer::next).hasMessageContaining("other users needed"));
+                    .anySatisfy(answer -> assertThatThrownBy(answer::next).hasMessageContaining("needed the memory"));
         } finally {
             paused.forEach(Answer::close);
         }
