@@ -1,11 +1,13 @@
-# A default that no reader takes stops a feed's readers
+# A default that no reader takes stopped a feed's readers
 
-**Open. Found by** an independent tester (a model), on the fix that made a reader's default position count as a bound.
+**Found by** an independent tester (a model), on the fix that made a reader's default position count as a bound.
 
-**How it shows.** Once an entry has expired, `_position > coalesce((SELECT last FROM readers r WHERE r.name = s.name), 0)` gets `72000` for good, though every reader has its row. 0.5.0 answers it.
+**How it showed.** Once an entry had expired, `_position > coalesce((SELECT last FROM readers r WHERE r.name = s.name), 0)` got `72000` for good, though every reader had its row. 0.5.0 answers it. The new test also found `XX000` for a default over `LEFT JOIN LATERAL`.
 
-**Cause.** `LowerBounds.unmatched` takes the default of every correlated subquery, whatever it is correlated with. `withNullsOfJoin` takes it if the feed merely stands left of the outer join.
+**Cause.** `LowerBounds` took the default of every correlated subquery, whatever it was correlated with, and that of an outer join if the feed merely stood on its left. It repeated a lateral join, but asked it for a column of the table within.
 
-**Why the fix stays.** Without it, a reader that does take the default misses entries and is not told. No narrower rule was tried. It would compute the bound over the rows that the subquery is correlated with, unless those are the feed's.
+**Fix.** The search for the reader's row is repeated for the rows that give its keys, and the default counts where it finds none. Those rows must owe nothing to the feed, and no outer join may put nulls in their place. A lateral outer join without the feed is run as it is.
 
-**Test.** `FeedHistoryIT.aDefaultThatNoReaderTakesStopsNobody`, marked as a known bug.
+**Still open.** The default always counts if the keys come from two tables joined through the feed, or go through a function. An error in the query for a bound leaves it unchecked, so a search that can fail for some other row is not repeated.
+
+**Tests.** `FeedHistoryIT.aDefaultStopsOnlyTheReadersWhoTakeIt`. `aDefaultThatNoReaderTakesStopsNobodyHoweverTheReaderIsFound` is marked as a known bug.

@@ -1,6 +1,9 @@
 package io.tidewater.dialect.pushdown;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.Range;
+import com.google.common.collect.Sets;
 import io.tidewater.dialect.Relation;
 import io.tidewater.dialect.plan.Aggregate;
 import io.tidewater.dialect.plan.Call;
@@ -11,12 +14,14 @@ import io.tidewater.dialect.plan.Operation;
 import io.tidewater.dialect.plan.Plan;
 import io.tidewater.dialect.plan.Slot;
 import io.tidewater.dialect.plan.SortKey;
+import io.tidewater.dialect.shape.Harmless;
 import io.tidewater.dialect.syntax.Query;
 import io.tidewater.dialect.syntax.Source;
 import io.tidewater.dialect.type.Kind;
 import io.tidewater.dialect.type.SqlType;
 import io.tidewater.pgsql.PgException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -99,6 +104,7 @@ public final class LowerBounds {
                 .filter(Plan::isCorrelated)
                 .flatMap(LowerBounds::outputs)
                 .filter(output -> !output.slot().equals(output.value()))
+                .filter(output -> lateralJoinWith(Set.of(output.slot())).isEmpty())
                 .forEach(output -> definitions.put(output.slot(), output.value()));
     }
 
@@ -430,10 +436,88 @@ public final class LowerBounds {
     private Optional<List<Plan.Select>> leastValues(Expr value, boolean inclusive) {
         Expr matched = uncorrelated(value);
         Expr unmatched = unmatched(value);
-        Optional<Plan.Select> fallback =
-                unmatched.isNull() || unmatched.equals(matched) ? Optional.empty() : least(unmatched, inclusive);
+        Optional<Plan.Select> fallback = unmatched.isNull() || unmatched.equals(matched)
+                ? Optional.empty()
+                : least(whereTaken(unmatched, value), inclusive);
         return least(matched, inclusive)
                 .map(least -> Stream.concat(Stream.of(least), fallback.stream()).toList());
+    }
+
+    /** The default only for the rows that may take it, unless the entries have a say in which those are. */
+    private Expr whereTaken(Expr fallback, Expr value) {
+        List<Expr> misses = misses(value).toList();
+        Expr narrowed = Core.when(Core.or(misses), fallback, Expr.nothing(fallback.type()));
+        Set<Slot> keys = Stream.concat(misses.stream(), Stream.of(fallback))
+                .flatMap(part -> Plan.slotsReadBy(List.of(part)).stream())
+                .collect(Collectors.toSet());
+        return seekers(Plan.Select.of(Plan.Values.ONE_ROW, misses, List.of()), keys)
+                        .isPresent()
+                ? narrowed
+                : fallback;
+    }
+
+    /** One of these holds wherever the value is {@link #unmatched}. */
+    private Stream<Expr> misses(Expr value) {
+        return switch (value) {
+            case Slot slot
+            when definitions.containsKey(slot) -> {
+                Plan step = steps.reversed().stream()
+                        .filter(it -> it.slots().contains(slot))
+                        .findFirst()
+                        .orElseThrow();
+                Expr definition = requireNonNull(definitions.get(slot));
+                if (mayGiveWayToNulls(step)) {
+                    yield Stream.of(Core.TRUE);
+                } else if (definition instanceof Aggregate call
+                        && call.clauses().filter().equals(Core.TRUE)
+                        && step instanceof Plan.Grouping grouping) {
+                    yield Stream.of(isEmpty(
+                            Plan.Select.of(grouping.from(), grouping.where(), List.of(Plan.Projection.of(Core.TRUE)))));
+                }
+                yield misses(definition);
+            }
+            case Expr.Subquery subquery
+            when subquery.form() == Expr.Subquery.Form.SCALAR
+                    && subquery.query().isCorrelated() ->
+                Stream.concat(
+                        Stream.of(isEmpty(subquery.query())),
+                        misses(subquery.query().slots().getFirst()));
+            case Aggregate _ -> Stream.of(Core.TRUE);
+            default -> value.children().stream().flatMap(this::misses);
+        };
+    }
+
+    private static Expr isEmpty(Plan.Select rows) {
+        return Core.not(Expr.Subquery.of(Expr.Subquery.Form.EXISTS, rows));
+    }
+
+    /**
+     * The rows with the keys by which a search picks other rows, if it can be repeated for each of them whichever entries
+     * are missing. It must not fail for one that the query would pass over, since that leaves all unchecked.
+     */
+    private Optional<Plan> seekers(Plan search, Set<Slot> keys) {
+        List<Expr> tests = new ArrayList<>();
+        search.walk(step -> tests.addAll(step.expressions()));
+        if (keys.isEmpty()
+                || readsChosen(search)
+                || search.isVolatile()
+                || tests.stream()
+                        .anyMatch(test -> !Collections.disjoint(test.slots(), keys) && !Harmless.cannotFail(test))
+                || steps.stream().noneMatch(step -> step.slots().containsAll(keys))) {
+            return Optional.empty();
+        }
+        return Optional.of(innermostWith(keys))
+                .filter(rows -> !readsChosen(rows) && !rows.isCorrelated() && !rows.isVolatile())
+                .filter(rows -> !mayGiveWayToNulls(rows));
+    }
+
+    /** By an outer join, or by grouping sets. */
+    private boolean mayGiveWayToNulls(Plan rows) {
+        return steps.stream().filter(step -> takesRowsOf(step, rows)).anyMatch(step -> switch (step) {
+            case Plan.Join join -> hasRowsOf(join.left(), rows) ? join.keepsRight() : join.keepsLeft();
+            case Plan.Grouping grouping -> grouping.sets().size() > 1;
+            default -> false;
+        });
     }
 
     private Optional<Plan.Select> least(Expr value, boolean inclusive) {
@@ -448,7 +532,7 @@ public final class LowerBounds {
         Expr whole = hasFractions(value) ? Call.of(inclusive ? CEILING : FLOOR, SqlType.INT8, number) : value;
         Plan.Select all = (read.isEmpty() || value instanceof Slot
                         ? Plan.Select.of(rows, conditions, List.of())
-                        : withNullsOfJoin(rows, conditions))
+                        : withNullsOfJoin(rows, conditions, read))
                 .projecting(List.of(Plan.Projection.of(whole)));
         if (all.isCorrelated() || value.contains(Aggregate.class::isInstance)) {
             throw unchecked();
@@ -458,7 +542,7 @@ public final class LowerBounds {
     }
 
     /** The rows that pass the filters, and the nulls that an outer join may give in their place, since those can make a value too. */
-    private Plan.Select withNullsOfJoin(Plan rows, List<Expr> filters) {
+    private Plan.Select withNullsOfJoin(Plan rows, List<Expr> filters, Set<Slot> read) {
         Optional<Plan.Join> outer = steps.reversed().stream()
                 .filter(step -> takesRowsOf(step, rows) && !mayHideEntries(step, rows))
                 .flatMap(step -> step instanceof Plan.Join join ? Stream.of(join) : Stream.empty())
@@ -468,12 +552,22 @@ public final class LowerBounds {
             return Plan.Select.of(rows, filters, List.of());
         }
         Plan.Join join = outer.get();
-        if (!readsChosen(join) && !join.isCorrelated()) {
-            return withNullsOfJoin(join, filtersOf(join));
+        if (!readsChosen(join) && !join.isCorrelated() && join.slots().containsAll(read)) {
+            return withNullsOfJoin(join, filtersOf(join), read);
         }
         List<Expr> within = new ArrayList<>();
         join.walk(step -> conditions(step).forEach(within::add));
         Map<Boolean, List<Expr>> matching = filters.stream().collect(Collectors.partitioningBy(within::contains));
+        Set<Slot> keys = Sets.difference(Plan.slotsReadBy(join.on()), Set.copyOf(rows.slots()));
+        Optional<Plan> seekers = seekers(Plan.Select.of(rows, join.on(), List.of()), keys)
+                .filter(_ -> join.inputs().contains(rows) && !rows.isCorrelated() && !join.isCorrelated());
+        if (seekers.isPresent()) {
+            return Plan.Select.of(
+                    new Plan.Join(Source.JoinType.LEFT, seekers.get(), rows, join.on()),
+                    Stream.concat(filtersOf(seekers.get()).stream(), matching.getOrDefault(false, List.of()).stream())
+                            .toList(),
+                    List.of());
+        }
         // Where the entries decide which rows match, a missing entry may be one that matches none.
         boolean alikeForAll = join.inputs().contains(rows) && filters.containsAll(join.on());
         var seeks = new Slot(SqlType.BOOL);
@@ -544,9 +638,10 @@ public final class LowerBounds {
     }
 
     private Plan innermostWith(Set<Slot> slots) {
-        Plan rows = steps.reversed().stream()
-                .filter(step -> step.slots().containsAll(slots))
-                .findFirst()
+        Plan rows = lateralJoinWith(slots)
+                .or(() -> steps.reversed().stream()
+                        .filter(step -> step.slots().containsAll(slots))
+                        .findFirst())
                 .orElseThrow(LowerBounds::unchecked);
         // A policy's barrier and a union pass their inputs' slots on, and are part of what those stand for.
         return steps.stream()
@@ -556,6 +651,18 @@ public final class LowerBounds {
                 .filter(step -> !step.isCorrelated())
                 .findFirst()
                 .orElse(rows);
+    }
+
+    /** An outer join that can run by itself, if its lateral side gives the slots. Only it knows where they are null. */
+    private Optional<Plan> lateralJoinWith(Set<Slot> slots) {
+        return steps.reversed().stream()
+                .filter(step -> step instanceof Plan.Join join
+                        && join.keepsLeft()
+                        && join.right().slots().containsAll(slots)
+                        && join.isLateral()
+                        && !join.isCorrelated()
+                        && !readsChosen(join))
+                .findFirst();
     }
 
     private boolean readsChosen(Plan plan) {
