@@ -1,11 +1,11 @@
-# A new table's feed can refuse a reader who starts at 0
+# A new table's feed refused a reader who starts at 0
 
-**Open. Found by** an independent tester (a model), on the fix that marks changes folded into a copy.
+**Found by** an independent tester (a model), on the fix that marks changes folded into a copy.
 
-**How it shows.** One transaction creates a table, inserts, adds a primary key and updates. `_position > 0` then gets `72000`, though nobody could read the table before its copy. 0.5.0 answers.
+**How it showed.** One transaction created a table, inserted, added a primary key and updated. `_position > 0` then got `72000`, though nobody could read the table before its copy. 0.5.0 answers.
 
-**Cause.** `FoldedChanges.join` counts a table that began empty as having been open, even if the same commit closes it.
+**Cause.** `FoldedChanges.join` counted a table that began empty as having been open, even if the same commit closed it.
 
-**Why the fix stays.** Without it, readers miss entries and are not told. No narrower rule was tried.
+**Fix.** What a copy folds of the creating commit counts as older than the feed. A reader with an earlier position is still told, and so is any reader if a later commit loses a change, or the table has taken another name.
 
-**Test.** `FeedHistoryIT.theFeedOfATableThatGotItsKeyInItsFirstTransactionStartsAtZero`, marked as a known bug.
+**Tests.** `FeedHistoryIT.theFeedOfATableThatGotItsKeyInItsFirstTransactionStartsAtZero`, and `FeedTest.onlyTheCommitThatCreatesATableComesBeforeItsFeed` for the limit.

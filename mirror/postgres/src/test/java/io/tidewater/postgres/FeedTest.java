@@ -294,6 +294,54 @@ class FeedTest extends OnEachVersion {
         assertMissed(rig.assertMirrored(), "late", last);
     }
 
+    @Test
+    void aGapReachesToTheEndOfACopyThatCaptureHasResumed() throws IOException {
+        rig.sql("CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1)");
+        rig.start();
+        rig.settled();
+        CopyGate gate = rig.holdCopy("t", 0);
+        rig.sql("ALTER TABLE t ALTER id TYPE numeric(20); INSERT INTO t VALUES (7); DELETE FROM t WHERE id = 7");
+        rig.caughtUp();
+        long last = rig.published().position().value();
+        rig.sql("INSERT INTO t VALUES (8); DELETE FROM t WHERE id = 8");
+        rig.caughtUp();
+
+        rig.stopCapture();
+        gate.open();
+        rig.startCapture();
+
+        assertMissed(rig.assertMirrored(), "t", last);
+    }
+
+    @Test
+    void onlyTheCommitThatCreatesATableComesBeforeItsFeed() {
+        rig.start();
+        rig.settled();
+
+        rig.sql(
+                "CREATE TABLE t (id int, v int); INSERT INTO t VALUES (1, 1)",
+                "ALTER TABLE t ADD PRIMARY KEY (id); UPDATE t SET v = 2");
+
+        assertMissed(rig.assertMirrored(), "t", 0);
+    }
+
+    /** The table joins with a row, so its copy starts after the commit. */
+    @Test
+    @KnownBug(value = "Changes are dropped until a table's first copy starts", failsWith = "the row that came and went")
+    void aReaderFromZeroGetsARowThatCameAndWentBeforeTheFirstCopyOrAnError() {
+        rig.start();
+        rig.settled();
+
+        rig.sql("CREATE TABLE t AS SELECT 1 AS id; INSERT INTO t VALUES (7); DELETE FROM t WHERE id = 7");
+
+        assertThat(rig.assertMirrored())
+                .satisfiesAnyOf(
+                        mirror -> assertThat(FeedReplay.operationsAfter(mirror, MirrorRig.table(mirror, "t"), 0))
+                                .as("the row that came and went")
+                                .contains("delete"),
+                        mirror -> assertMissed(mirror, "t", 0));
+    }
+
     private static void assertMissed(Snapshot mirror, String table, long last) {
         assertThatThrownBy(() -> FeedReplay.countAfter(mirror, MirrorRig.table(mirror, table), last), table)
                 .hasMessageContaining("no longer has all entries");

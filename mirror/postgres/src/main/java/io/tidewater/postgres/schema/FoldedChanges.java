@@ -1,19 +1,33 @@
 package io.tidewater.postgres.schema;
 
 import io.tidewater.postgres.rows.MirrorWriter;
+import io.tidewater.table.schema.Attributes;
 import io.tidewater.table.schema.MissedChanges;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
  * Tells a feed's readers of the changes that a copy folds into the rows as it finds them. An insert shows among those rows
  * unless something takes it away first. Any other change leaves a gap. The sets are of oids, which outlast a copy.
  */
 public final class FoldedChanges {
+    /** Among the database's attributes in the stored catalog alone, since release 0.5.0 refuses any new field of that. */
+    private static final String STORED_GAPS = "open_gaps";
+
     private final MirrorWriter mirrorWriter;
+    private final Runnable changed;
 
     /** In their first copy, under a name that no feed has had. */
     private final Set<Long> neverOpen = new HashSet<>();
+
+    /** As the commit in hand created them: empty, and under a name that no feed has had. */
+    private final Map<Long, SourceTable> newborn = new HashMap<>();
+
+    /** Those of them that have lost changes in it. */
+    private final Set<Long> lateToBegin = new HashSet<>();
 
     private final Set<Long> withInserts = new HashSet<>();
 
@@ -29,8 +43,24 @@ public final class FoldedChanges {
     private boolean hasListing;
     private boolean hasFirstCopyOfAll;
 
-    FoldedChanges(MirrorWriter mirrorWriter) {
+    /** @param changed is told when {@link #storedIn} would give something new */
+    FoldedChanges(MirrorWriter mirrorWriter, Runnable changed) {
         this.mirrorWriter = mirrorWriter;
+        this.changed = changed;
+    }
+
+    Attributes storedIn(Attributes database) {
+        return database.withTopic(
+                STORED_GAPS, Attributes.of(withGap.stream().collect(Collectors.toMap(String::valueOf, _ -> ""))));
+    }
+
+    static Attributes without(Attributes stored) {
+        return stored.withTopic(STORED_GAPS, Attributes.NONE);
+    }
+
+    void endTransaction() {
+        newborn.clear();
+        lateToBegin.clear();
     }
 
     /** From now on, a reader may have a position from before a new table. */
@@ -48,7 +78,14 @@ public final class FoldedChanges {
 
     /** An update or a delete, or a time in which the log had none of the table's changes. */
     public void miss(MirroredTable table) {
-        if (withGap.add(table.source().oid())) {
+        long oid = table.source().oid();
+        SourceTable born = newborn.isEmpty() ? null : newborn.get(oid);
+        if (born != null && born.hasNameOf(table.source())) {
+            if (lateToBegin.add(oid)) {
+                mark(table, MissedChanges.BEFORE_THE_FEED);
+            }
+        } else if (withGap.add(oid)) {
+            changed.run();
             mark(table);
         }
     }
@@ -69,8 +106,11 @@ public final class FoldedChanges {
     }
 
     /** An earlier run of capture has left the table unfinished. */
-    void inherit(MirroredTable table, boolean hadFeed) {
+    void inherit(MirroredTable table, boolean hadFeed, Attributes stored) {
         insert(table);
+        if (stored.get(STORED_GAPS + "." + table.source().oid()).isPresent()) {
+            withGap.add(table.source().oid());
+        }
         if (!hadFeed) {
             neverOpen.add(table.source().oid());
         }
@@ -84,7 +124,9 @@ public final class FoldedChanges {
         if (arriving.remove(oid)) {
             mark(table, MissedChanges.BEFORE_THE_FEED);
         }
-        if (!hadFeed && !table.startedEmpty()) {
+        if (!hadFeed && table.startedEmpty()) {
+            newborn.put(oid, table.source());
+        } else if (!hadFeed) {
             neverOpen.add(oid);
         }
     }

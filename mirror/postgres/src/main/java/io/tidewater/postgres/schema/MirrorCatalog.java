@@ -162,9 +162,9 @@ public final class MirrorCatalog {
     public MirrorCatalog(Environment environment, Stored stored, MirrorWriter mirrorWriter) {
         this.states = new TableStates(environment);
         this.mirrorWriter = mirrorWriter;
-        this.folded = new FoldedChanges(mirrorWriter);
+        this.folded = new FoldedChanges(mirrorWriter, () -> revision++);
         this.absentees = new Absentees(stored.absentees());
-        this.database = stored.database();
+        this.database = FoldedChanges.without(stored.database());
         this.nextId = stored.nextId();
 
         this.sightings = stored.sightings();
@@ -175,7 +175,8 @@ public final class MirrorCatalog {
             put(table);
             states.add(table.id(), stored.isPending(table) ? Phase.COPYING : openPhase(table));
             if (stored.isPending(table) || !table.lacking().isEmpty()) {
-                folded.inherit(table, !stored.isPending(table) || formerNames.mayInclude(table.source()));
+                folded.inherit(
+                        table, !stored.isPending(table) || formerNames.mayInclude(table.source()), stored.database());
             }
         }
         stored.unproven().orElseGet(byId::keySet).forEach(id -> unproven.put(id, revision));
@@ -185,7 +186,7 @@ public final class MirrorCatalog {
         return new Stored(
                 nextId,
                 List.copyOf(byOid.values()),
-                database,
+                folded.storedIn(database),
                 Optional.of(
                         states.unfinished().stream().filter(states::isClosed).collect(Collectors.toSet())),
                 absentees.stored(),

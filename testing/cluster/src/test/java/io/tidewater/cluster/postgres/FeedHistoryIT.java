@@ -266,27 +266,90 @@ class FeedHistoryIT {
     }
 
     @Test
-    @KnownBug(value = "The default of a correlated subquery always counts as a bound", failsWith = "no reader takes it")
-    void aDefaultThatNoReaderTakesStopsNobody() throws SQLException {
+    void aDefaultStopsOnlyTheReadersWhoTakeIt() throws SQLException {
         change("CREATE TABLE posts (id int PRIMARY KEY)", "INSERT INTO posts VALUES (1)");
         change(
-                "CREATE TABLE followers (name text PRIMARY KEY, last bigint); INSERT INTO followers VALUES ('a', %d)"
-                        .formatted(position()),
+                """
+                CREATE TABLE followers (name text PRIMARY KEY, last bigint); CREATE TABLE fans (name varchar(9) PRIMARY KEY);
+                INSERT INTO followers VALUES ('known', %d); INSERT INTO fans VALUES ('known'), ('new')""".formatted(position()),
                 "DROP TABLE posts; CREATE TABLE posts (id int PRIMARY KEY); INSERT INTO posts VALUES (9)");
 
-        assertThat(read("live", """
-                SELECT id FROM followers f JOIN "posts$changes"
-                ON _position > coalesce((SELECT last FROM followers WHERE name = f.name), 1) WHERE id IS NOT NULL""")).as("no reader takes it").containsExactly("9");
+        for (String form : List.of(
+                "fans s JOIN FEED ON _position > coalesce((SELECT last OWN), 1)",
+                "fans s JOIN FEED ON _position > (SELECT coalesce(max(last), 1) OWN)",
+                "fans s JOIN FEED ON _position > coalesce((SELECT max(last) OWN), 1)",
+                "fans s JOIN FEED ON _position > coalesce((SELECT last OWN ORDER BY last LIMIT 1), 1)",
+                "fans s JOIN FEED ON _position - 1 >= coalesce((SELECT last OWN), 1)",
+                "fans s LEFT JOIN FEED ON _position > coalesce((SELECT last OWN), 1)",
+                "fans s, LATERAL (SELECT id FROM FEED WHERE _position > coalesce((SELECT last OWN), 1) LIMIT 5) f",
+                "fans s CROSS JOIN LATERAL (SELECT coalesce(max(last), 1) AS n OWN) r JOIN FEED ON _position > n",
+                "fans s LEFT JOIN LATERAL (SELECT last OWN) r ON true JOIN FEED ON _position > coalesce(last, 1)",
+                "fans s LEFT JOIN LATERAL (SELECT last + 0 AS n OWN LIMIT 1) r ON true JOIN FEED ON _position > coalesce(n, 1)",
+                "(SELECT * FROM fans) s JOIN FEED ON _position > coalesce((SELECT last OWN), 1)",
+                "FEED CROSS JOIN fans s LEFT JOIN followers r ON r.name = s.name JOIN (VALUES (1)) v ON _position > coalesce(last, 1)",
+                "FEED JOIN fans s ON id > 0 LEFT JOIN followers r USING (name) JOIN (VALUES (1)) v ON _position > coalesce(last, 1)",
+                "followers r RIGHT JOIN (FEED CROSS JOIN fans s) ON r.name = s.name JOIN (VALUES (1)) v ON _position > coalesce(last, 1)")) {
+            assertThat(read("live", ofFans(form + " WHERE s.name = 'known'")))
+                    .as(form)
+                    .containsExactly("9");
+            assertThat(read("live", ofFans(form + " WHERE s.name = 'new'")))
+                    .as(form)
+                    .containsExactly(MISSED);
+            assertThat(read("live", ofFans(form + " WHERE true"))).as(form).containsExactly(MISSED);
+        }
+        // In each, a missing entry may be one that takes the default, though the fan has a row.
+        String known = "(SELECT * FROM fans WHERE name = 'known') s";
+        for (String form : List.of(
+                "FAN, FEED WHERE _position > coalesce((SELECT last OWN AND id > 5), 1)",
+                "FAN, FEED WHERE _position > coalesce((SELECT last OWN OFFSET 1), 1)",
+                "FAN, FEED WHERE _position > coalesce((SELECT max(last) OWN HAVING count(*) > 1), 1)",
+                "FAN, FEED WHERE _position > coalesce((SELECT max(last) FILTER (WHERE last < 0) OWN), 1)",
+                "FAN, FEED WHERE _position > coalesce((SELECT (SELECT last FROM followers WHERE name < r.name) OWN), 1)",
+                "FAN LEFT JOIN LATERAL (SELECT max(last) AS n OWN) r ON n < 0, FEED WHERE _position > coalesce(n, 1)",
+                "FEED CROSS JOIN FAN LEFT JOIN LATERAL (SELECT last OWN) r ON id > 5 WHERE _position > coalesce(last, 1)",
+                "fans LEFT JOIN (FAN CROSS JOIN LATERAL (SELECT last + 0 AS n OWN) r) ON n < 0, FEED WHERE _position > coalesce(n, 1)",
+                "FEED LEFT JOIN FAN ON id > 5 WHERE _position > coalesce((SELECT last OWN), 1)",
+                "FEED LEFT JOIN FAN ON id > 5 LEFT JOIN followers r ON r.name = s.name WHERE _position > coalesce(last, 1)",
+                "FEED CROSS JOIN FAN LEFT JOIN followers r ON r.name = s.name AND id > 5 WHERE _position > coalesce(last, 1)",
+                "FEED CROSS JOIN FAN LEFT JOIN followers r ON r.name = s.name AND last < 0 WHERE _position > coalesce(last, 1)",
+                "FEED, LATERAL (SELECT CASE WHEN id > 5 THEN 'known' END AS name) s WHERE _position > coalesce((SELECT last OWN), 1)")) {
+            assertThat(read("live", ofFans(form.replace("FAN", known))))
+                    .as(form)
+                    .containsExactly(MISSED);
+        }
     }
 
     @Test
-    @KnownBug(value = "A table that began empty counts as having been open", failsWith = "nobody could read it before")
+    @KnownBug(
+            value = "A default always counts if a function helps to find the reader",
+            failsWith = "no reader takes it")
+    void aDefaultThatNoReaderTakesStopsNobodyHoweverTheReaderIsFound() throws SQLException {
+        change("CREATE TABLE news (id int PRIMARY KEY)", "INSERT INTO news VALUES (1)");
+        change(
+                "CREATE TABLE marks (name text PRIMARY KEY, last bigint); INSERT INTO marks VALUES ('a', %d)"
+                        .formatted(position()),
+                "DROP TABLE news; CREATE TABLE news (id int PRIMARY KEY); INSERT INTO news VALUES (9)");
+
+        assertThat(read("live", """
+                SELECT id FROM marks m JOIN "news$changes"
+                ON _position > coalesce((SELECT last FROM marks WHERE name = lower(m.name)), 1) WHERE id IS NOT NULL""")).as("no reader takes it").containsExactly("9");
+    }
+
+    private static String ofFans(String form) {
+        return "SELECT id FROM "
+                + form.replace("FEED", "\"posts$changes\"").replace("OWN", "FROM followers r WHERE r.name = s.name")
+                + " AND id IS NOT NULL";
+    }
+
+    @Test
     void theFeedOfATableThatGotItsKeyInItsFirstTransactionStartsAtZero() throws SQLException {
+        long before = position();
         change("""
                 BEGIN; CREATE TABLE drafts (id int, v int); INSERT INTO drafts VALUES (1, 1);
                 ALTER TABLE drafts ADD PRIMARY KEY (id); UPDATE drafts SET v = 2; COMMIT""");
 
         assertThat(after("drafts", 0)).as("nobody could read it before").doesNotContain(MISSED);
+        assertThat(after("drafts", before)).containsExactly(MISSED);
     }
 
     @Test
