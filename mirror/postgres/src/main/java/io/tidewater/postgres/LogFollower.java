@@ -189,7 +189,8 @@ final class LogFollower implements AutoCloseable {
                 housekeeper.facts(),
                 lookAhead,
                 sourceValues,
-                new RowSearch(environment, mirrorWriter, waits, stored),
+                new RowSearch(environment, mirrorWriter, waits, stored, hints.indexing, recentReader::last),
+                hints.indexing,
                 RowLimit.of(context.config()),
                 database.messagePrefix(),
                 receipts,
@@ -367,6 +368,7 @@ final class LogFollower implements AutoCloseable {
             checkAgainstPublished(end, timeMicros);
             return;
         }
+        hints.indexing.goesOn();
         copier.atCommit(end);
         auditor.excludeUnseenDdl(transaction, end);
         complete |= changes.hasListed() && (stage == Stage.REBUILDING ? copier.hasOnlyRefusedLeft() : copier.isDone());
@@ -505,7 +507,7 @@ final class LogFollower implements AutoCloseable {
         @Override
         public Snapshot atLastCommit() {
             mirrorWriter.drain();
-            return open().withPartialCopiesAt(new Position(positionOf(lastCommit)));
+            return recentReader.withPartialCopiesAt(new Position(positionOf(lastCommit)));
         }
 
         @Override

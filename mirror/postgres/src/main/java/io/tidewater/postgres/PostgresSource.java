@@ -35,6 +35,7 @@ import io.tidewater.postgres.install.PartingRecord;
 import io.tidewater.postgres.install.RecordedChoice;
 import io.tidewater.postgres.install.StaleSettings;
 import io.tidewater.postgres.install.TestedVersions;
+import io.tidewater.postgres.rows.IndexingBudget;
 import io.tidewater.postgres.rows.MirrorWriter;
 import io.tidewater.postgres.rows.OmittedValues;
 import io.tidewater.postgres.rows.RowIndex;
@@ -78,7 +79,7 @@ final class PostgresSource implements ChangeSource, AutoCloseable {
     private final StaleSettings staleSettings;
     private final HighestPosition highest;
     private final Witnesses witnesses;
-    private final RereadHints hints = new RereadHints();
+    private final RereadHints hints;
     private final LongAdder indexLoads = new LongAdder();
     private final LongAdder valueLookups = new LongAdder();
     private @Nullable SlotLease lease;
@@ -106,6 +107,8 @@ final class PostgresSource implements ChangeSource, AutoCloseable {
     PostgresSource(NodeContext context, WatchedStore store) {
         this.context = context;
         this.store = store;
+        this.hints =
+                new RereadHints(new IndexingBudget(context.environment(), context.get(Settings.SOURCE_MAX_TABLE_WAIT)));
         this.database = SourceDatabase.of(context.config(), context.environment());
         this.catalogs = new CatalogStore(context.environment(), store);
         this.staleSettings = new StaleSettings(context.config());

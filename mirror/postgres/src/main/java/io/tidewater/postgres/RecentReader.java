@@ -21,6 +21,7 @@ final class RecentReader {
     private @Nullable ExactReader reader;
     private long openedNanos;
     private Optional<Snapshot> last = Optional.empty();
+    private @Nullable Snapshot lastWithCopies;
 
     RecentReader(Environment environment, Supplier<ExactReader> readers) {
         this.environment = environment;
@@ -29,15 +30,35 @@ final class RecentReader {
 
     /** Empty if it has not been published. Positions must not fall from one call to the next. */
     Optional<Snapshot> at(Position position) {
+        ExactReader open = reader();
+        if (last.filter(snapshot -> snapshot.position().equals(position)).isEmpty()) {
+            last = open.withUnverifiedAt(position, Duration.ZERO);
+        }
+        return last;
+    }
+
+    /** What {@link #at} last returned, unless that is too old. */
+    Optional<Snapshot> last() {
+        expire();
+        return last;
+    }
+
+    /** At a published position, where closed tables can be read too. */
+    Snapshot withPartialCopiesAt(Position position) {
+        ExactReader open = reader();
+        if (lastWithCopies == null || !lastWithCopies.position().equals(position)) {
+            lastWithCopies = open.withPartialCopiesAt(position);
+        }
+        return lastWithCopies;
+    }
+
+    private ExactReader reader() {
         expire();
         if (reader == null) {
             reader = readers.get();
             openedNanos = environment.nanoTime();
         }
-        if (last.filter(snapshot -> snapshot.position().equals(position)).isEmpty()) {
-            last = reader.withUnverifiedAt(position, Duration.ZERO);
-        }
-        return last;
+        return reader;
     }
 
     /** Frees the reader's caches once it is too old. */
@@ -45,6 +66,7 @@ final class RecentReader {
         if (reader != null && environment.nanoTime() - openedNanos > LIFE.toNanos()) {
             reader = null;
             last = Optional.empty();
+            lastWithCopies = null;
         }
     }
 }

@@ -1,5 +1,6 @@
 package io.tidewater.postgres;
 
+import io.tidewater.postgres.rows.IndexingBudget;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
@@ -10,6 +11,8 @@ import java.util.Set;
 final class RereadHints {
     /** Tables without a key from which rows are deleted. */
     final Set<Long> indexedTables = new HashSet<>();
+
+    final IndexingBudget indexing;
 
     /** Tables with a key whose updates may leave out large values. */
     final Set<Long> trackedTables = new HashSet<>();
@@ -31,4 +34,8 @@ final class RereadHints {
 
     /** Whether every table has been described under this process's choice of tables and columns. */
     volatile boolean followsChoice;
+
+    RereadHints(IndexingBudget indexing) {
+        this.indexing = indexing;
+    }
 }

@@ -1,13 +1,17 @@
 package io.tidewater.postgres;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.tidewater.base.Environment;
 import io.tidewater.capture.disk.JournaledMap;
 import io.tidewater.postgres.history.Bookmark;
-import io.tidewater.testkit.KnownBug;
+import io.tidewater.table.metalog.Metalog;
+import io.tidewater.table.metalog.MetalogEntry;
+import io.tidewater.testkit.FaultyStore;
 import io.tidewater.testkit.Slow;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.Optional;
 import java.util.Random;
@@ -25,6 +29,7 @@ class RowSearchTest extends OnEachVersion {
     private static final String ROWS = """
             INSERT INTO log SELECT n, nullif('t' || n % 5, 't0'), n / 4.0, CASE WHEN n = 2 THEN 'NaN' ELSE n / 3.0::float8 END,
               md5(n::text)::uuid, jsonb_build_array(n) FROM generate_series(0, 2999) g, LATERAL (SELECT g / 3 AS n) x;""";
+    private static final int SMALL_TABLES = 30;
     private static final String FILLER = "INSERT INTO log (n) SELECT generate_series(1000, 120000);";
 
     private int start() {
@@ -95,19 +100,62 @@ class RowSearchTest extends OnEachVersion {
         assertThat(rig.epoch()).isEqualTo(epoch);
     }
 
+    /** A table that its transaction has changed is indexed after a resume. */
     @Test
-    @KnownBug(value = "A table that its transaction has changed is indexed only after a resume", failsWith = "resumes")
-    void soAreThoseThatTheTransactionHasInsertedInto() {
-        rig.sql("CREATE TABLE a AS SELECT 1 AS n; CREATE TABLE b AS TABLE a");
-        rig.start();
-        var _ = rig.settled();
+    void theResumesForManyTablesDoNotAddUp() {
+        stopBesideSmallTables();
         long epoch = rig.epoch();
+        rig.sql(IntStream.range(0, SMALL_TABLES)
+                .mapToObj("INSERT INTO t%d VALUES (7); DELETE FROM t%<d WHERE n = 2;"::formatted)
+                .collect(Collectors.joining()));
 
-        rig.sql(
-                "INSERT INTO a VALUES (2); DELETE FROM a WHERE n = 1; INSERT INTO b VALUES (2); DELETE FROM b WHERE n = 1");
+        rig.startCapture();
 
         rig.assertMirrored();
-        assertThat(rig.epoch() - epoch).as("resumes").isLessThan(2);
+        assertThat(rig.epoch() - epoch - 1).as("resumes").isLessThan(SMALL_TABLES / 3);
+    }
+
+    /** Each lookup waits for all earlier commits to be published. */
+    @Test
+    void norDoTheWaitsOfManyCommits() {
+        stopBesideSmallTables();
+        long from = position();
+        IntStream.range(0, SMALL_TABLES).forEach(n -> rig.sql("DELETE FROM t%d WHERE n = 2".formatted(n)));
+        long to = position();
+
+        rig.startCapture();
+
+        rig.assertMirrored();
+        var metalog = Metalog.chain(rig.store, Environment.SYSTEM, rig.config().id());
+        assertThat(metalog.read(metalog.floor(), 100_000).stream()
+                        .map(entry ->
+                                MetalogEntry.decode(entry.payload()).through().value())
+                        .filter(position -> position > from && position <= to)
+                        .distinct())
+                .as("the commits that ended a batch")
+                .hasSizeLessThan(SMALL_TABLES - 1);
+    }
+
+    /** From now on, each write to the metalog takes a quarter of the time that the stream may lose. */
+    private void stopBesideSmallTables() {
+        assumeTrue(version == 18, "The version plays no part.");
+        rig.set("source.max_table_wait", "250ms");
+        for (int n = 0; n < SMALL_TABLES; n++) {
+            rig.sql("CREATE TABLE t%d AS SELECT n / 2 AS n FROM generate_series(1, 9) n".formatted(n));
+        }
+        rig.start();
+        var _ = rig.settled();
+        rig.stopCaptureButKeepItsDisk();
+        rig.store.follow((verb, key) -> {
+            if (verb == FaultyStore.Verb.CREATE && key.startsWith(Metalog.NAME)) {
+                Environment.SYSTEM.sleep(Duration.ofMillis(500));
+            }
+            return FaultyStore.Fault.NONE;
+        });
+    }
+
+    private long position() {
+        return PostgresCaptureNode.positionOf(rig.endOfLog(), rig.config(), rig.store);
     }
 
     /** The first is streamed, so its rows are stored ahead of its commit. */

@@ -7,6 +7,7 @@ import io.tidewater.capture.table.RowParts;
 import io.tidewater.postgres.copy.Copier;
 import io.tidewater.postgres.facts.FactWriter;
 import io.tidewater.postgres.install.Receipts;
+import io.tidewater.postgres.rows.IndexingBudget;
 import io.tidewater.postgres.rows.MirrorWriter;
 import io.tidewater.postgres.rows.OmittedValues;
 import io.tidewater.postgres.rows.RowIndex;
@@ -49,6 +50,7 @@ public final class ChangeDecoder {
     private final LookAhead lookAhead;
     private final SourceValues sourceValues;
     private final RowSearch search;
+    private final IndexingBudget budget;
     private final String noticePrefix;
     private final Receipts receipts;
     private final StreamWaits waits;
@@ -89,6 +91,7 @@ public final class ChangeDecoder {
             LookAhead lookAhead,
             SourceValues sourceValues,
             RowSearch search,
+            IndexingBudget budget,
             RowLimit limit,
             String noticePrefix,
             Receipts receipts,
@@ -103,6 +106,7 @@ public final class ChangeDecoder {
         this.limit = limit;
         this.sourceValues = sourceValues;
         this.search = search;
+        this.budget = budget;
         this.scratch = new RowEvents.Scratch(limit);
         this.catalog = catalog;
         this.mirrorWriter = mirrorWriter;
@@ -131,6 +135,8 @@ public final class ChangeDecoder {
                     return true;
                 } else if (!mayIndex(table, outcome == RowSearch.Outcome.INDEX_HELD)) {
                     return false;
+                } else if (isDiverted || mirrorWriter.indexesRows(table)) {
+                    budget.goesOn(); // Otherwise it stands until the first commit after the resume.
                 }
             }
             if (isDiverted) {
@@ -347,7 +353,8 @@ public final class ChangeDecoder {
             isDiverted = catalog.isClosed(table);
             return goesOn || misfit(RowIndex.WHY_NEEDED);
         }
-        isDiverted = (isSlow || copier.wouldLoseMuch()) && copier.hold(table, RowIndex.WHY_NEEDED);
+        isDiverted = (isSlow || copier.wouldLoseMuch())
+                && copier.hold(table, RowIndex.WHY_NEEDED);
         return !(isRebuilding.getAsBoolean() && mirrorWriter.startIndexing(table)) || misfit(RowIndex.WHY_NEEDED);
     }
 

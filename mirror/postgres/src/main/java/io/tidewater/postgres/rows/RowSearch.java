@@ -46,7 +46,7 @@ public final class RowSearch {
         DELETED,
         /** The table must be indexed, and the stream can wait for that. */
         INDEX_NOW,
-        /** The table must be indexed, which takes longer than the stream waits. */
+        /** The table must be indexed, and the stream cannot wait for that. */
         INDEX_HELD
     }
 
@@ -57,6 +57,8 @@ public final class RowSearch {
     private final MirrorWriter mirrorWriter;
     private final StreamWaits waits;
     private final StoredRows stored;
+    private final IndexingBudget budget;
+    private final Supplier<Optional<Snapshot>> recentMirror;
 
     /** The ids that the commit in hand has deleted. No two tables share one. */
     private final Set<Long> deleted = new HashSet<>();
@@ -67,11 +69,20 @@ public final class RowSearch {
     /** When the searches so far will have had no more than their share. */
     private long repaidNanos;
 
-    public RowSearch(Environment environment, MirrorWriter mirrorWriter, StreamWaits waits, StoredRows stored) {
+    /** @param recentMirror at some commit of the last seconds, if that needs no wait */
+    public RowSearch(
+            Environment environment,
+            MirrorWriter mirrorWriter,
+            StreamWaits waits,
+            StoredRows stored,
+            IndexingBudget budget,
+            Supplier<Optional<Snapshot>> recentMirror) {
         this.environment = environment;
         this.mirrorWriter = mirrorWriter;
         this.waits = waits;
         this.stored = stored;
+        this.budget = budget;
+        this.recentMirror = recentMirror;
         this.repaidNanos = environment.nanoTime();
     }
 
@@ -91,6 +102,11 @@ public final class RowSearch {
             return Outcome.DELETED;
         }
         long start = environment.nanoTime();
+        boolean isSpent = budget.isSpent();
+        if (isSpent && isKnownToNeedIndex(table)) {
+            found = null;
+            return Outcome.INDEX_HELD;
+        }
         Optional<Snapshot> mirror = stored.mirror();
         long rows = mirror.map(it -> StoredRows.rows(it, table)).orElse(0L);
         if (rows > INDEXED_PER_SECOND && maySearch(mirror.orElseThrow(), table)) {
@@ -105,9 +121,23 @@ public final class RowSearch {
             }
         }
         found = null;
-        return 1000 * rows / INDEXED_PER_SECOND > waits.patience().toMillis() && rows > INDEXED_PER_SECOND
+        budget.standsSince(start);
+        return isSpent || (1000 * rows / INDEXED_PER_SECOND > waits.patience().toMillis() && rows > INDEXED_PER_SECOND)
                 ? Outcome.INDEX_HELD
                 : Outcome.INDEX_NOW;
+    }
+
+    private boolean isKnownToNeedIndex(MirroredTable table) {
+        return !hasTimeToSearch()
+                || recentMirror
+                        .get()
+                        .filter(it -> StoredRows.rows(it, table) <= INDEXED_PER_SECOND)
+                        .isPresent();
+    }
+
+    private boolean hasTimeToSearch() {
+        return (repaidNanos - environment.nanoTime()) / SHARE_OF_TIME
+                < waits.patience().toNanos();
     }
 
     /** A scan that indexes the table's rows, if the mirror has them all as they are now. */
@@ -135,8 +165,7 @@ public final class RowSearch {
     }
 
     private boolean maySearch(Snapshot mirror, MirroredTable table) {
-        return (repaidNanos - environment.nanoTime()) / SHARE_OF_TIME
-                        < waits.patience().toNanos()
+        return hasTimeToSearch()
                 && deleted.size() < MAX_ROWS_PER_COMMIT
                 && mirrorWriter.isUntouchedSince(table.schema(), mirrorWriter.commits())
                 && hasWhole(mirror, table);
