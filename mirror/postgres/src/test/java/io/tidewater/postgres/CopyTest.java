@@ -3,14 +3,18 @@ package io.tidewater.postgres;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import io.tidewater.base.Environment;
 import io.tidewater.scan.snapshot.Snapshot;
 import io.tidewater.testkit.Eventually;
+import io.tidewater.testkit.FaultyStore;
 import io.tidewater.testkit.KnownBug;
 import io.tidewater.testkit.Slow;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -105,6 +109,47 @@ class CopyTest extends OnEachVersion {
                 .as("it never started over")
                 .isEqualTo(id);
         FeedReplay.assertLeadsToTable(mirror, MirrorRig.table(mirror, "t"));
+    }
+
+    /** After the drop it surveys the table anew, and finds the new file of the partition at which it stands. */
+    @Test
+    void aCopyThatSeesATruncationAheadOfTheStreamGoesOn() {
+        rig.sql("""
+                CREATE TABLE t (day int PRIMARY KEY) PARTITION BY LIST (day);
+                CREATE TABLE t1 PARTITION OF t FOR VALUES IN (1); CREATE TABLE t2 PARTITION OF t FOR VALUES IN (2);
+                CREATE TABLE t3 PARTITION OF t FOR VALUES IN (3); INSERT INTO t VALUES (1), (2), (3)""");
+        gate = rig.holdCopy("t3", 0);
+        rig.install();
+        rig.startCapture();
+        rig.awaitCopiedRows(2);
+        int id = rig.published().tables().getFirst().id();
+        var deleting = new CompletableFuture<Void>();
+        var truncated = new CompletableFuture<Void>();
+        rig.store.follow((verb, key) -> {
+            if (verb == FaultyStore.Verb.GET && key.startsWith("changes/")) {
+                deleting.complete(null);
+                truncated.join();
+            }
+            return FaultyStore.Fault.NONE;
+        });
+
+        rig.sql("DROP TABLE t1");
+        Eventually.until("the partition's rows are being deleted", deleting::isDone);
+        try (var _ = new PausedSender(rig)) {
+            rig.sql("TRUNCATE t2");
+            truncated.complete(null);
+            Eventually.until(
+                    "they are deleted", () -> !rig.problems().toString().contains("looking up the rows"));
+            Environment.SYSTEM.sleep(Duration.ofMillis(500)); // For the survey. A later one would see nothing early.
+        } finally {
+            truncated.complete(null);
+        }
+        rig.caughtUp();
+        gate.open();
+
+        assertThat(MirrorRig.table(rig.assertMirrored(), "t").id())
+                .as("it never started over")
+                .isEqualTo(id);
     }
 
     @Test

@@ -287,7 +287,7 @@ final class KeyedCopy extends TableCopy {
                     ? new PageSweep(resources, table.source(), group, furtherNext, PageRange.USUAL_PAGES, false)
                     : new PageSweep(resources, table.source(), group, next, resources.pagesPerPiece, false);
         }
-        surveyed = sweep.surveyed().orElse(surveyed);
+        surveyed = sweep.surveyed(streamedThrough).orElse(surveyed);
         var reading = new Reading(
                 table,
                 isFurther ? OptionalLong.of(horizon()) : earlierHorizon,

@@ -108,6 +108,11 @@ final class PageSweep implements AutoCloseable {
 
     /** Empty while it waits for the table's writers. Like the other methods, it throws what the background threw. */
     Optional<VisibleTransactions> surveyed() {
+        return surveyed(Long.MAX_VALUE);
+    }
+
+    /** Also empty while the stream may yet bring the truncation that explains a new file. */
+    Optional<VisibleTransactions> surveyed(long streamedThrough) {
         if (!survey.isDone()) {
             return Optional.empty();
         }
@@ -121,6 +126,9 @@ final class PageSweep implements AutoCloseable {
                     .filter(leaf -> only.isEmpty() || only.contains(leaf.oid()))
                     .toList();
             if (leaves.stream().anyMatch(start::hasMovedIn)) {
+                if (streamedThrough < found.snapshot().endOfLog()) {
+                    return Optional.empty();
+                }
                 throw new TableCopy.StartOver("its rows have moved since its copy began");
             }
             pages = leaves.stream().mapToLong(Leaf::pages).sum();
