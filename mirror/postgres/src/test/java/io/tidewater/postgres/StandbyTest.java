@@ -2,9 +2,12 @@ package io.tidewater.postgres;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.tidewater.base.Environment;
+import io.tidewater.postgres.connection.SourceConnection;
+import io.tidewater.postgres.connection.SourceDatabase;
 import io.tidewater.postgres.install.Readiness;
 import io.tidewater.scan.snapshot.Snapshot;
 import io.tidewater.testkit.Eventually;
@@ -71,6 +74,36 @@ class StandbyTest {
         rig.set("source.url", rig.url().replace("127.0.0.1:" + primary.port(), host + "," + host));
         assertThatThrownBy(() -> Readiness.check(rig.config()))
                 .hasMessageContaining("is a standby or read-only. The address must include the primary.");
+    }
+
+    /** The open connection stands for that of a node which froze while the standby decoded for it. */
+    @Test
+    void theTemporarySlotsThatAnEarlierNodeHasOnAStandbyGo() throws IOException {
+        assumeTrue(version >= 16);
+        String host = "127.0.0.1:" + standby.port();
+        rig.stopCapture();
+        rig.set("source.url", rig.url().replace("@", "@" + host + ","));
+        Eventually.until(
+                "the standby has the database",
+                () -> catchThrowable(() -> onHost(host).close()) == null);
+        try (SourceConnection frozen = onHost(host);
+                SourceConnection bystander = onHost(host)) {
+            frozen.update("SELECT pg_create_physical_replication_slot('@mirror@_1', true, true)");
+            bystander.run("SELECT pg_create_physical_replication_slot('other', true, true)");
+
+            rig.startCapture();
+
+            Eventually.until(
+                    "the slot has gone",
+                    () -> bystander.test(
+                            "SELECT NOT EXISTS (SELECT FROM pg_replication_slots WHERE slot_name = '@mirror@_1')"));
+            assertThat(bystander.test("SELECT EXISTS (SELECT FROM pg_replication_slots WHERE slot_name = 'other')"))
+                    .isTrue();
+        }
+    }
+
+    private SourceConnection onHost(String host) {
+        return SourceDatabase.of(rig.config()).only(host).connect();
     }
 
     @Test

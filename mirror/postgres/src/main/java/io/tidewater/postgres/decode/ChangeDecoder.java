@@ -353,8 +353,7 @@ public final class ChangeDecoder {
             isDiverted = catalog.isClosed(table);
             return goesOn || misfit(RowIndex.WHY_NEEDED);
         }
-        isDiverted = (isSlow || copier.wouldLoseMuch())
-                && copier.hold(table, RowIndex.WHY_NEEDED);
+        isDiverted = (isSlow || copier.wouldLoseMuch()) && copier.hold(table, RowIndex.WHY_NEEDED);
         return !(isRebuilding.getAsBoolean() && mirrorWriter.startIndexing(table)) || misfit(RowIndex.WHY_NEEDED);
     }
 

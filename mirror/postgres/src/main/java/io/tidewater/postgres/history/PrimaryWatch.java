@@ -27,6 +27,7 @@ public final class PrimaryWatch implements AutoCloseable {
     private final Server followed;
     private final Timelines lineage;
     private final Consumer<ResumeRequest> onDoubt;
+    private final long begunNanos;
     private final List<Thread> threads = new ArrayList<>();
 
     /** By host. */
@@ -39,6 +40,7 @@ public final class PrimaryWatch implements AutoCloseable {
         this.followed = followed;
         this.lineage = lineage;
         this.onDoubt = onDoubt;
+        this.begunNanos = environment.nanoTime();
     }
 
     /** Each host has a thread, so that one which hangs hides no other. */
@@ -52,11 +54,16 @@ public final class PrimaryWatch implements AutoCloseable {
         long answeredNanos = environment.nanoTime();
         var leftSlot = new LeftSlot(database, followed, host);
         var syncedSlot = new SyncedSlot(database, followed.host(), host);
+        var lanes = new AbandonedLanes(database.only(host), begunNanos);
         try {
             while (true) {
                 environment.sleep(INTERVAL);
                 try {
-                    judge(host, Server.at(database, host), leftSlot, syncedSlot);
+                    Optional<Server> primary = Server.at(database, host);
+                    judge(host, primary, leftSlot, syncedSlot);
+                    if (primary.isEmpty()) {
+                        lanes.endIfDue();
+                    }
                     answeredNanos = environment.nanoTime();
                 } catch (DatabaseException e) {
                     leftSlot.forget();

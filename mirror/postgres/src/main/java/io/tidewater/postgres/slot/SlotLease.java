@@ -53,11 +53,21 @@ public final class SlotLease implements AutoCloseable {
             return false;
         }
         // Its senders and their slots would outlast that by a minute.
-        link.update("""
-                SELECT pg_terminate_backend(pid) FROM pg_replication_slots JOIN pg_stat_activity ON pid = active_pid
-                WHERE slot_name ~ '^@mirror@(_[0-9]+)?$' AND usename = current_user AND application_name = current_setting('application_name')""");
+        endReaders(link, "infinity");
         renewer.start();
         return true;
+    }
+
+    /**
+     * Ends capture's sessions that have a slot on the link's server.
+     *
+     * @param begunBefore a time by that server's clock
+     */
+    public static void endReaders(SourceConnection link, String begunBefore) {
+        link.update("""
+                SELECT pg_terminate_backend(pid) FROM pg_replication_slots JOIN pg_stat_activity ON pid = active_pid
+                WHERE slot_name ~ '^@mirror@(_[0-9]+)?$' AND usename = current_user AND application_name = current_setting('application_name')
+                  AND backend_start < ?::timestamptz""", begunBefore);
     }
 
     public SourceConnection link() {
