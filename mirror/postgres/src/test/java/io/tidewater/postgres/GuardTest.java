@@ -2,6 +2,8 @@ package io.tidewater.postgres;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.tidewater.base.ClusterConfig;
 import io.tidewater.base.Environment;
@@ -17,6 +19,7 @@ import io.tidewater.postgres.slot.SlotState;
 import io.tidewater.table.schema.TableSchema;
 import io.tidewater.testkit.Eventually;
 import io.tidewater.testkit.FaultyStore;
+import io.tidewater.testkit.KnownBug;
 import io.tidewater.testkit.Slow;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -264,17 +267,45 @@ class GuardTest extends OnEachVersion {
     }
 
     @Test
-    void captureGoesOnWhileAnEventTriggerForbidsMoreHeadroom() {
-        rig.sql("CREATE TABLE t (id int PRIMARY KEY)");
+    @KnownBug(
+            value = "The marks that tell a transaction's age are written by DDL",
+            failsWith = "the write past the bound")
+    void anIdleTransactionCountsThoughAnEventTriggerForbidsTheMarks() throws SQLException {
+        assumeTrue(version == 18, "The version plays no part.");
+        rig.sql("CREATE TABLE t (id serial PRIMARY KEY)");
+        rig.set("source.max_backlog", "40MB");
         rig.start();
-        rig.settled();
-        String mirror = awaitHeadroom();
+        forbidMoreHeadroom(SourceDatabase.of(rig.config()).name());
+        try (var idle = new OpenSession(rig)) {
+            idle.run("INSERT INTO t DEFAULT VALUES");
+            for (int segment = 0; segment < 4; segment++) {
+                rig.tick();
+                rig.sql("SELECT pg_switch_wal()");
+                awaitSlot();
+            }
+
+            assertThat(catchThrowable(() -> rig.sql("INSERT INTO t DEFAULT VALUES")))
+                    .as("the write past the bound")
+                    .hasMessageContaining("source.max_backlog");
+        }
+    }
+
+    private void forbidMoreHeadroom(String mirror) {
         rig.sql("""
                 CREATE FUNCTION forbid() RETURNS event_trigger LANGUAGE plpgsql AS $$
                   BEGIN IF current_query() ~ '^SELECT [^ ]*grant_headroom' THEN RAISE insufficient_privilege; END IF; END $$;
                 SELECT %s.withdraw_headroom();
                 CREATE EVENT TRIGGER forbid ON ddl_command_start EXECUTE FUNCTION forbid();
                 ALTER EVENT TRIGGER forbid ENABLE ALWAYS""".formatted(mirror));
+    }
+
+    @Test
+    void captureGoesOnWhileAnEventTriggerForbidsMoreHeadroom() {
+        rig.sql("CREATE TABLE t (id int PRIMARY KEY)");
+        rig.start();
+        rig.settled();
+        String mirror = awaitHeadroom();
+        forbidMoreHeadroom(mirror);
 
         rig.sql("SELECT %s.grant_headroom()".formatted(mirror), "INSERT INTO t VALUES (1)");
 
