@@ -362,7 +362,7 @@ class RecoveryTest extends OnEachVersion {
 
         rig.sql(
                 "CREATE TABLE stage (n int); INSERT INTO stage VALUES (1), (2)",
-                "DELETE FROM stage WHERE n = 1",
+                "INSERT INTO stage VALUES (3); DELETE FROM stage WHERE n = 1", // Alone, a delete needs no resume.
                 "CREATE TABLE docs (id int PRIMARY KEY, body text); ALTER TABLE docs ALTER body SET STORAGE external",
                 "INSERT INTO docs VALUES (1, repeat('x', 5000))",
                 "UPDATE docs SET id = 2");

@@ -9,7 +9,7 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** What capture keeps of a table changes while an open transaction's rows are on their way to it. */
 @Slow
@@ -30,11 +30,15 @@ class UncommittedRowsTest extends OnEachVersion {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"COMMIT", "ROLLBACK; INSERT INTO bag SELECT generate_series(3001, 6000)"})
-    void theyStayOutOfAnIndexThatIsBuiltMeanwhile(String ending) throws SQLException {
+    @CsvSource(delimiter = '|', textBlock = """
+            SELECT                     | COMMIT
+            INSERT INTO bag VALUES (0) | COMMIT
+            INSERT INTO bag VALUES (0) | ROLLBACK; INSERT INTO bag SELECT generate_series(3001, 6000)
+            """)
+    void theyStayOutOfAnIndexThatIsBuiltMeanwhile(String beforeTheDelete, String ending) throws SQLException {
         try (var load = new OpenSession(rig)) {
             load.stream("INSERT INTO bag SELECT generate_series(1, 3000)");
-            besideAHold("DELETE FROM bag WHERE n = 0");
+            besideAHold(beforeTheDelete + "; DELETE FROM bag WHERE n = 0");
             load.stream("INSERT INTO bag SELECT generate_series(3001, 6000)");
             load.run(ending);
         }
