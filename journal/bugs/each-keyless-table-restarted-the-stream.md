@@ -10,11 +10,8 @@
 
 **Failed try.** That alone still took 1.4 s a table, since each lookup opened a reader of its own. `RecentReader` keeps one for 5 s.
 
-**Left.** Another tester (a model) found no wrong row in 27 random rounds, and the first case took 8.7 s, though 46 tables were held briefly. Two forms still stopped the mirror, at a load of 200 to 300:
-
-- A transaction that inserts into each table before it deletes still costs a resume for each: 158 s for 60 tables. `RowSearchTest.soAreThoseThatTheTransactionHasInsertedInto` is marked as a known bug.
-- With one commit for each table, each waits for the last commit to be published: 37 s for 60 tables. That has no test.
-
-Neither was tried. The first could hold its tables after one resume. The second could use an older snapshot for a table that has not changed since.
+**Left.** Another tester (a model) found no wrong row in 27 random rounds, and the first case took 8.7 s, though 46 tables were held briefly. [Two other forms](waits-for-keyless-tables-added-up.md) still stopped the mirror.
 
 **Tests.** `RowSearchTest.smallTablesAreIndexedWithoutRestartingTheStream` counted 20 resumes before. `aSmallTablesIndexHasTheRowsOfTheTransactionThatNeedsIt` guards the condition.
+
+**Two older tests had become empty,** since their delete no longer asked for a resume: `RecoveryTest.aJobThatMakesNewTablesStartsNoOtherCopyOver` and `UncommittedRowsTest.theyStayOutOfAnIndexThatIsBuiltMeanwhile`. Both passed with the hold that they guard taken out. With an insert before the delete, both fail without it.

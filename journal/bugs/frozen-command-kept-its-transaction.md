@@ -11,3 +11,5 @@
 **Cost.** A command that was suspended for over 15 s fails, and must be run again.
 
 **Test.** `AbandonedTransactionTest`.
+
+**Tried on real clusters.** `verify` was suspended while its slot waited for a writer. Once that had committed, PostgreSQL 15 and 18 ended the session and its slot by themselves.

@@ -15,3 +15,5 @@
 **Limit.** Capture cannot reach a host that the source's address does not name.
 
 **Expected to fail.** `UnreachedServerTest.aSwitchoverLeavesNoUnnoticedSlotOnAHostThatTheAddressDoesNotName`.
+
+**Weighed for that case, and not built.** Connecting to the address that the name led to before, or to those in `pg_stat_replication`: that would send the source's password to a host that nobody named, and that may be another's by then. Telling from the new primary: only with `hot_standby_feedback` does it see that some slot on a standby stands still, and never which.
