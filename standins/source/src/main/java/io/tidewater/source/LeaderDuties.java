@@ -47,7 +47,8 @@ final class LeaderDuties implements CommitLog {
             Bounds bounds,
             HistoryCheck history,
             LogReader.RaftLog log,
-            BucketWatch watch) {}
+            BucketWatch watch,
+            Upgrade upgrade) {}
 
     private final Shared shared;
     private final Leadership leadership;

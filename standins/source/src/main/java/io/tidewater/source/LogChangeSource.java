@@ -66,7 +66,7 @@ final class LogChangeSource implements ChangeSource {
      */
     private Set<Long> ignored = Set.of();
 
-    private MirrorIds ids = MirrorIds.UNCHANGED;
+    private volatile MirrorIds ids = MirrorIds.UNCHANGED;
     private long heldPosition;
     private OptionalLong heldCommit = OptionalLong.empty();
 
