@@ -43,6 +43,8 @@ public final class NodeHost {
     /** Capture keeps its own, exactly. */
     private final Optional<HighestPosition> highest;
 
+    private final Optional<HighestPosition> highestApplied;
+
     private volatile @Nullable Node node;
 
     private NodeHost(NodeContext context) {
@@ -51,6 +53,8 @@ public final class NodeHost {
         highest = Set.of(Role.QUERY, Role.APPLY).contains(context.self().role())
                 ? Optional.of(new HighestPosition(context))
                 : Optional.empty();
+        highestApplied =
+                context.self().role() == Role.QUERY ? Optional.of(HighestPosition.applied(context)) : Optional.empty();
     }
 
     private void register(Metrics metrics) {
@@ -149,8 +153,12 @@ public final class NodeHost {
     }
 
     private void noteHighest(Metrics metrics) {
-        highest.ifPresent(it -> metrics.gauge(Gauges.CAPTURED_POSITION)
-                .ifPresent(position -> it.note(HighestPosition.fromGauge(position))));
+        highest.ifPresent(it -> note(it, metrics, Gauges.CAPTURED_POSITION));
+        highestApplied.ifPresent(it -> note(it, metrics, Gauges.APPLIED_POSITION));
+    }
+
+    private static void note(HighestPosition kept, Metrics metrics, String gauge) {
+        metrics.gauge(gauge).ifPresent(position -> kept.note(HighestPosition.fromGauge(position)));
     }
 
     private static List<String> withoutFigures(List<String> problems) {

@@ -33,10 +33,17 @@ public final class HighestPosition {
     private CompletableFuture<Void> writing = CompletableFuture.completedFuture(null);
 
     public HighestPosition(NodeContext context) {
+        this(context, "highest-position-");
+    }
+
+    /** The highest that it has seen applied. */
+    public static HighestPosition applied(NodeContext context) {
+        return new HighestPosition(context, "highest-applied-");
+    }
+
+    private HighestPosition(NodeContext context, String prefix) {
         environment = context.environment();
-        file = context.self()
-                .dataDir()
-                .resolve("highest-position-" + context.config().id());
+        file = context.self().dataDir().resolve(prefix + context.config().id());
         try {
             byte[] bytes = Files.readAllBytes(file);
             if (bytes.length == BYTES) {

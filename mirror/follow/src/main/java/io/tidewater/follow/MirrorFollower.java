@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Comparators;
 import com.google.common.util.concurrent.Uninterruptibles;
+import io.tidewater.base.ClusterConfig;
 import io.tidewater.base.ClusterStatus.NodeStatus;
 import io.tidewater.base.Environment;
 import io.tidewater.base.Gauges;
@@ -138,7 +139,10 @@ public final class MirrorFollower implements Mirror, AutoCloseable {
                 context.config().nodes(Role.QUERY).size() > 1);
         var options = FollowerOptions.of(context);
         var mirror = new MirrorFollower(environment, store, context.config().id(), options, Optional.of(peering));
-        mirror.follower.restoreGuard().remember(new Position(new HighestPosition(context).value()), context.config());
+        mirror.remember(
+                new Position(new HighestPosition(context).value()),
+                new Position(HighestPosition.applied(context).value()),
+                context.config());
         mirror.register(context.metrics());
         port.serve(mirror::answer);
         Duration purgeWithin = context.get(Settings.TABLES_PURGE_WITHIN);
@@ -147,6 +151,11 @@ public final class MirrorFollower implements Mirror, AutoCloseable {
             environment.sleep(Comparators.max(REQUESTS_PERIOD, purgeWithin.dividedBy(EXPIRIES_PER_PURGE)));
         });
         return mirror.startThreads();
+    }
+
+    /** See {@link RestoreGuard#remember}. */
+    void remember(Position published, Position applied, ClusterConfig settings) {
+        follower.restoreGuard().remember(published, applied, settings);
     }
 
     public MirrorFollower startThreads() {

@@ -36,9 +36,9 @@ final class PastReads {
             requireOnePosition(asOf, timeline, cancellation);
             if (asOf.excludes(new Commit(newest.position(), newest.stamp().commitTimeMicros()))) {
                 requireNotSkipped(asOf, newest);
-                return reads.admit(timeline.passed(asOf, cancellation), options);
+                return reads.admitPast(timeline.passed(asOf, cancellation));
             } else if (isAt(asOf, newest)) {
-                return reads.admit(newest, options);
+                return reads.admitPast(newest);
             } else if (!isAboutToBeKnown(asOf) || environment.nanoTime() - start > ProvenReads.LIMIT.toNanos()) {
                 throw new ReadException(
                         ReadException.Reason.NO_SUCH_POSITION,

@@ -170,7 +170,7 @@ final class ProvenReads {
     }
 
     Snapshot admit(MirrorSnapshot snapshot, ReadOptions options) {
-        follower.restoreGuard().admit(snapshot.position());
+        follower.restoreGuard().admitAsPresent(snapshot.position());
         Duration allowed = options.maxStaleness();
         if (allowed != null && !isProvenFresh(snapshot, allowed)) {
             throw new ReadException(
@@ -178,6 +178,15 @@ final class ProvenReads {
                     "this node cannot prove that its data is within tidewater.max_staleness (%d ms); by the source's clock it is %d ms old"
                             .formatted(allowed.toMillis(), staleness(snapshot).toMillis()));
         }
+        return expiring(snapshot);
+    }
+
+    Snapshot admitPast(MirrorSnapshot snapshot) {
+        follower.restoreGuard().admit(snapshot.position());
+        return expiring(snapshot);
+    }
+
+    private Snapshot expiring(MirrorSnapshot snapshot) {
         // The read ends with the retention whether or not it would have met a missing file.
         long startNanos = environment.nanoTime();
         return new GuardedSnapshot(snapshot, () -> {

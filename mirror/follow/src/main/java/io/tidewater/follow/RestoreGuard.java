@@ -5,13 +5,19 @@ import io.tidewater.base.ClusterConfig;
 import io.tidewater.base.Position;
 import io.tidewater.scan.ReadException;
 import io.tidewater.scan.snapshot.History;
+import io.tidewater.table.metalog.SchemaChange;
+import io.tidewater.table.schema.Attributes;
 import io.tidewater.table.schema.ChoiceMarks;
 import io.tidewater.table.schema.Superseded;
+import io.tidewater.table.state.Span;
 import java.util.Optional;
 
 /** Refuses reads from a bucket that has gone back, until a new copy has passed what it forgot. Any thread may call. */
 final class RestoreGuard {
     private volatile Position remembered = Position.ZERO;
+
+    /** The present is never before it, though the metalog may have passed a restore by the time that this node starts. */
+    private volatile Position rememberedApplied = Position.ZERO;
 
     private boolean isBehind;
 
@@ -23,10 +29,28 @@ final class RestoreGuard {
 
     private Optional<ClusterConfig> uncompared = Optional.empty();
 
-    /** @param published a position that this node saw in the metalog before it started */
-    synchronized void remember(Position published, ClusterConfig settings) {
+    /** Takes positions that this node saw in the metalog and in the version log before it started. */
+    synchronized void remember(Position published, Position applied, ClusterConfig settings) {
+        rememberedApplied = applied;
         remembered = published;
         uncompared = Optional.of(settings);
+    }
+
+    /** To be called with the first history, in which a bucket may have been closed and opened again since what is applied. */
+    synchronized void observeFirst(History history) {
+        Attributes database = history.version().database();
+        for (Span span : history.unapplied()) {
+            for (SchemaChange change : span.schemaChanges()) {
+                if (change instanceof SchemaChange.OfDatabase described) {
+                    floor = isClosed(database) ? Comparators.max(floor, change.position()) : floor;
+                    database = described.change().applyTo(database);
+                }
+            }
+        }
+    }
+
+    private static boolean isClosed(Attributes database) {
+        return Superseded.of(database).equals(Optional.of(Superseded.BUCKET));
     }
 
     /** To be called with a history that has just been read to the store's head. */
@@ -46,11 +70,22 @@ final class RestoreGuard {
     synchronized void observe(History history) {
         Position head = history.end(history.headBatch()).position();
         isBehind &= head.isBefore(remembered);
-        if (isBehind || Superseded.of(history.newestDatabase()).equals(Optional.of(Superseded.BUCKET))) {
+        if (isBehind || isClosed(history.newestDatabase())) {
             floor = Comparators.max(floor, new Position(head.value() + 1));
         }
         floor = Comparators.max(floor, Superseded.servedFrom(history.newestDatabase()));
         doubted = doubted.filter(head::isAtOrBefore);
+    }
+
+    /** For a read that has not asked for the past. */
+    void admitAsPresent(Position position) {
+        admit(position);
+        if (position.isBefore(rememberedApplied)) {
+            throw new ReadException(
+                    ReadException.Reason.INCOMPLETE,
+                    "the bucket has gone back, as after a restore, and apply has yet to pass position %d again"
+                            .formatted(rememberedApplied.value()));
+        }
     }
 
     void admit(Position position) {

@@ -73,6 +73,7 @@ final class Timeline {
         newestVersionEntry = reader.lastEntry();
         history = History.load(newestVersion, metalogChain, maxBatchBytes);
         this.restoreGuard = restoreGuard;
+        restoreGuard.observeFirst(history);
         if (isFull()) {
             restoreGuard.observe(history);
         } else {

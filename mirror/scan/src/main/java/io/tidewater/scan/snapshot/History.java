@@ -109,6 +109,11 @@ public record History(
         return schemas(headBatch()).database();
     }
 
+    /** All that follows the version's target tables, oldest first. */
+    public Iterable<Span> unapplied() {
+        return Iterables.concat(version.pending().values(), Iterables.transform(batches.values(), Batch::span));
+    }
+
     Schemas schemas(long batch) {
         Batch found = batches.get(batch);
         return found == null ? compactedSchemas : found.schemas;
