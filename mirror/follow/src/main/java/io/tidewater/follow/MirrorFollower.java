@@ -139,7 +139,7 @@ public final class MirrorFollower implements Mirror, AutoCloseable {
                 context.config().nodes(Role.QUERY).size() > 1);
         var options = FollowerOptions.of(context);
         var mirror = new MirrorFollower(environment, store, context.config().id(), options, Optional.of(peering));
-        mirror.remember(
+        mirror.startFrom(
                 new Position(new HighestPosition(context).value()),
                 new Position(HighestPosition.applied(context).value()),
                 context.config());
@@ -153,9 +153,12 @@ public final class MirrorFollower implements Mirror, AutoCloseable {
         return mirror.startThreads();
     }
 
-    /** See {@link RestoreGuard#remember}. */
-    void remember(Position published, Position applied, ClusterConfig settings) {
+    /** Takes what the folder {@linkplain RestoreGuard#remember remembers}, and the settings. */
+    void startFrom(Position published, Position applied, ClusterConfig settings) {
         follower.restoreGuard().remember(published, applied, settings);
+        if (!settings.get(Settings.SOURCE_URL).isEmpty()) {
+            reads.expectLogAddresses();
+        }
     }
 
     public MirrorFollower startThreads() {

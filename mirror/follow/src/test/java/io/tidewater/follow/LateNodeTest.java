@@ -86,7 +86,7 @@ class LateNodeTest {
     }
 
     private void remember(long applied) {
-        node.remember(new Position(backup + 10), new Position(applied), ClusterConfig.generate(List.of(), Map.of()));
+        node.startFrom(new Position(backup + 10), new Position(applied), ClusterConfig.generate(List.of(), Map.of()));
     }
 
     private void skip() {

@@ -1,0 +1,150 @@
+package io.tidewater.follow;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidewater.base.ClusterConfig;
+import io.tidewater.base.Position;
+import io.tidewater.scan.Cancellation;
+import io.tidewater.table.metalog.Commit;
+import io.tidewater.table.schema.Attributes;
+import io.tidewater.table.schema.LostLog;
+import io.tidewater.table.schema.SkippedPositions;
+import io.tidewater.table.schema.Superseded;
+import io.tidewater.testkit.FaultyStore;
+import io.tidewater.testkit.SeededEnvironment;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CancellationException;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A writer names a place in PostgreSQL's log that the mirror has passed. It may be one of a restored server. */
+class LogAddressTest {
+    private static final String POSTGRES = "postgresql://mirror@127.0.0.1/shop";
+    private static final Duration OUTAGE = Duration.ofMinutes(1);
+
+    private final SeededEnvironment environment = new SeededEnvironment(1);
+    private final WrittenMirror written = new WrittenMirror(environment);
+    private final FaultyStore store = new FaultyStore(written.store);
+    private final MirrorFollower node = new MirrorFollower(
+            environment, store, written.id, FollowerOptions.inMemory(1 << 20, Duration.ofMinutes(15)));
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void itWaitsIfCaptureHadLongBeenSilent(boolean nodeHasProofs) {
+        start(POSTGRES);
+        if (nodeHasProofs) {
+            written.sourceClockError = Duration.ofHours(1);
+            heartbeats();
+        }
+        environment.sleep(Duration.ofSeconds(20));
+        var early = named(1);
+        assertThat(isAnswered(Database.LIVE, early, false)).isTrue();
+
+        environment.sleep(OUTAGE);
+        var late = named(1);
+        for (Database database : Database.values()) {
+            assertThat(isAnswered(database, late, false)).isFalse();
+            node.step();
+            assertThat(isAnswered(database, late, true)).isFalse();
+            assertThat(isAnswered(database, early, false)).isTrue();
+        }
+
+        written.backlog = 1000;
+        heartbeats();
+        assertThat(isAnswered(Database.LIVE, late, false))
+                .as("with capture back, though behind")
+                .isTrue();
+    }
+
+    @Test
+    void butNotWithTheBuiltInSource() {
+        start("");
+        environment.sleep(OUTAGE);
+
+        assertThat(isAnswered(Database.LIVE, named(1), false)).isTrue();
+    }
+
+    @Test
+    void norForAShiftedPosition() {
+        start(POSTGRES);
+        written.skip(SkippedPositions.LEAST_SHIFT);
+        written.describe(Attributes.NONE);
+        heartbeats();
+        environment.sleep(OUTAGE);
+
+        assertThat(isAnswered(Database.LIVE, named(written.position()), false)).isTrue();
+    }
+
+    @Test
+    void norIfTheSessionDoesWithoutTheStore() {
+        start(POSTGRES);
+        store.follow((_, _) -> FaultyStore.Fault.REFUSED);
+        environment.sleep(OUTAGE);
+
+        assertThat(isAnswered(Database.LIVE, named(1), true)).isTrue();
+    }
+
+    @Test
+    void appliedWaitsUntilItHasTheNewCopy() {
+        start(POSTGRES);
+        written.describe(Superseded.HISTORY.announcement());
+        written.backlog = 1000;
+        heartbeats();
+        assertThat(isAnswered(Database.APPLIED, named(1), false))
+                .as("during the copy")
+                .isFalse();
+
+        written.describe(Attributes.NONE.withTopic(LostLog.TOPIC, LostLog.mark(7, Commit.NONE)));
+        heartbeats();
+        assertThat(isAnswered(Database.LIVE, named(1), false)).isTrue();
+        assertThat(isAnswered(Database.APPLIED, named(1), false))
+                .as("after the copy")
+                .isFalse();
+
+        written.compact();
+        written.apply();
+        assertThat(isAnswered(Database.APPLIED, named(1), false)).isTrue();
+    }
+
+    private void start(String sourceUrl) {
+        node.startFrom(
+                Position.ZERO, Position.ZERO, ClusterConfig.generate(List.of(), Map.of("source.url", sourceUrl)));
+        written.describe(Attributes.NONE);
+        heartbeats();
+        written.compact();
+        written.apply();
+    }
+
+    private void heartbeats() {
+        node.step();
+        written.publish(0);
+        written.publish(0);
+        node.step();
+    }
+
+    private ReadOptions.OwnWrite named(long position) {
+        return new ReadOptions.OwnWrite(position, environment.nanoTime());
+    }
+
+    private boolean isAnswered(Database database, ReadOptions.OwnWrite write, boolean whenCutOff) {
+        long start = environment.nanoTime();
+        Cancellation timeout = () -> {
+            if (environment.nanoTime() - start > Duration.ofSeconds(3).toNanos()) {
+                throw new CancellationException();
+            }
+        };
+        try {
+            return node.begin(
+                            database,
+                            new ReadOptions(
+                                    new Position(write.position()), null, whenCutOff, timeout, Optional.of(write)))
+                    .confirm();
+        } catch (CancellationException _) {
+            return false;
+        }
+    }
+}
