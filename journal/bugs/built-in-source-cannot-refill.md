@@ -17,3 +17,4 @@ The new ids travel in the cursor (`MirrorIds`), so the source's log and files ar
 
 **Cost.** Later commits of all tables wait for the copy, whose rows count towards `source.max_pending_rows`. The leader lists `lost/` every 5 s, and loads the mirror's state once. Release 0.5.0 refuses to lead after a copy, and calls its disk old.
 With a mistyped `store.url`, the source now fills that bucket, and the right one's feeds get a gap.
+That was tried on a cluster, with writes on each bucket and then the right one again. Both databases equalled the source, positions rose, `verify` passed, and a feed's reader from either bucket got `72000`.
