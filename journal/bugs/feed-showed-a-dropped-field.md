@@ -12,4 +12,4 @@
 
 **Test.** `FeedTest.noEntryShowsAFieldThatHasBeenDropped`, with a refill and with a new copy.
 
-**Cost.** A reader that is behind such a drop must leave the column out, or read the table again. Drops that 0.5.0 saw left no record, so their entries stay until they expire.
+**Cost.** A reader that is behind such a drop must leave the column out, or read the table again. Drops that 0.5.0 saw left no record, so [they have a rule of their own](feed-showed-a-field-dropped-before-the-upgrade.md).

@@ -350,7 +350,7 @@ final class TableDerivation {
                 segment.file(),
                 segment.resolve(columns.stream().map(descent::resolve).toList()),
                 expired);
-        return new Exactness(table.schema(), descent, segment.file())
+        return new Exactness(table.schema(), descent, segment)
                 .firstFlaw(ByteSource.of(environment, store, segment.file()), expired)
                 .map(reason -> refused(
                         part,

@@ -80,6 +80,41 @@ class FeedTest extends OnEachVersion {
                 .containsOnly("(1)");
     }
 
+    /** An upgrade cannot tell whether the field went before or after an entry. The larger commit is stored in chunks. */
+    @Test
+    void entriesFromBeforeAnUpgradeAreWithheldWhereATypeHasLostAField() throws IOException {
+        rig.sql("""
+                CREATE TYPE card AS (holder int, pin text); CREATE TYPE wallet AS (cards card[]); CREATE TYPE size AS (w int);
+                ALTER TYPE card DROP ATTRIBUTE pin; CREATE TABLE t (id int PRIMARY KEY, c card, w wallet, s size)""");
+        rig.start();
+        rig.sql("INSERT INTO t SELECT generate_series(1, 50000), '(1)', ROW(ARRAY['(1)'::card])::wallet, '(1)'");
+        Snapshot first = rig.settled();
+        assertThat(FeedReplay.texts(first, MirrorRig.table(first, "t"), "c", Filter.TRUE))
+                .as("without an upgrade")
+                .hasSize(50_000);
+
+        rig.stopCapture();
+        rig.sql("DROP FUNCTION %s.fields_watched"
+                .formatted(SourceDatabase.of(rig.config()).name()));
+        rig.start();
+        rig.sql("INSERT INTO t VALUES (0, '(2)')");
+        int described = MirrorRig.table(first, "t").version();
+        Eventually.until(
+                "capture has described it again",
+                () -> MirrorRig.table(rig.settled(), "t").version() > described);
+
+        Snapshot mirror = rig.settled();
+        TableSchema table = MirrorRig.table(mirror, "t");
+        for (String column : List.of("c", "w")) {
+            assertThatThrownBy(() -> FeedReplay.texts(mirror, table, column, Filter.TRUE))
+                    .hasMessageContaining("may have a dropped field");
+        }
+        assertThat(FeedReplay.texts(mirror, table, "s", Filter.TRUE)).hasSize(50_000);
+        Filter later = Filter.above(
+                ChangeColumns.POSITION.id(), new Value.OfLong(first.position().value()), false);
+        assertThat(FeedReplay.texts(mirror, table, "c", later)).containsExactly("(2)");
+    }
+
     @Test
     void aFeedThatTakesThePlaceOfAnotherBeginsWithATruncation() throws IOException {
         rig.sql("CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1), (2)");

@@ -101,6 +101,7 @@ SET
 SET
   search_path = pg_catalog,
   pg_temp AS $$
+DECLARE spelled_by bigint[] := CASE WHEN @mirror@.is_spelled(a.atttypid) THEN ARRAY(SELECT json_object_keys(@mirror@.spellings(ARRAY[a.atttypid]))::bigint) END;
 BEGIN RETURN (
   WITH RECURSIVE under(type, typmod) AS (
     SELECT a.atttypid, a.atttypmod
@@ -117,11 +118,13 @@ BEGIN RETURN (
       -- The mirror's own types hold the lengths of strings.
       'modifier', CASE WHEN under.typmod >= 0 AND t.oid < 16384 AND t.oid NOT IN (1042, 1043) THEN under.typmod::text END,
       'domain', CASE WHEN t.oid <> a.atttypid THEN 'true' END,
+      'dropped_fields_before', CASE WHEN EXISTS (SELECT FROM pg_attribute WHERE attrelid = ANY (spelled_by::oid[]) AND attisdropped)
+        THEN @mirror@.fields_watched() ->> 'since' END,
       'catalog', nullif(json_strip_nulls(json_build_object('attndims', nullif(a.attndims, 0)::text, 'atthasdef', nullif(a.atthasdef, false)::text,
         'attidentity', nullif(a.attidentity, ''), 'attstorage', nullif(a.attstorage, t.typstorage), 'attcompression', nullif(a.attcompression, ''),
         'attstattarget', nullif(a.attstattarget, -1)::text, 'attislocal', nullif(a.attislocal, true)::text, 'attinhcount', nullif(a.attinhcount, 0)::text))::text, '{}'))),
     'declared_type', a.atttypid::bigint, 'declared_typmod', a.atttypmod, 'type', t.oid::bigint, 'typmod', under.typmod,
-    'spelled_by', CASE WHEN @mirror@.is_spelled(a.atttypid) THEN ARRAY(SELECT json_object_keys(@mirror@.spellings(ARRAY[a.atttypid]))::bigint) END,
+    'spelled_by', spelled_by,
     'type_name', @mirror@.type_name(t, under.typmod))
   FROM under JOIN pg_type t ON t.oid = under.type WHERE t.typtype <> 'd' LIMIT 1);
 END $$;

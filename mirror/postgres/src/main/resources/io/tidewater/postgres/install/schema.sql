@@ -47,6 +47,13 @@ FROM
 WHERE
   to_regproc('@mirror@.' || name) IS NULL;
 
+-- Releases up to 0.5.0 kept no record of the fields that composite types lost. This has the time at which one was upgraded.
+DO $$ BEGIN
+  PERFORM @mirror@.keep('fields_watched', CASE WHEN to_regproc('@mirror@.describe_column') IS NULL THEN '{}'
+    ELSE jsonb_build_object('since', (extract(epoch FROM clock_timestamp()) * 1e6)::bigint) END)
+  WHERE to_regproc('@mirror@.fields_watched') IS NULL;
+END $$;
+
 -- Anyone may write a message to the log, so ours carry a prefix that few can read, and have a receipt. A dump has none of
 -- a materialized view's rows, so in a restored copy this is null.
 CREATE OR REPLACE FUNCTION @mirror@.message_prefix () RETURNS text LANGUAGE plpgsql STABLE AS $$

@@ -185,6 +185,7 @@ public final class FeedChecks {
         List<Column> used = table.columns().stream()
                 .filter(column -> request.uses(column.id()))
                 .filter(column -> !feed.past().inherited().isEmpty()
+                        || Exactness.droppedFieldsBefore(column).isPresent()
                         || (column.id() >= Column.ID_STEP && !column.equals(TableSchema.ROW_ID)))
                 .toList();
         if (used.isEmpty()) {
@@ -194,7 +195,7 @@ public final class FeedChecks {
         Predicate sure = leavingOut(filter, table.columns());
         for (Part part : parts.matching(rows -> sure.verdict(rows) != Verdict.NONE)) {
             if (part instanceof Part.Feed(Segment segment, var _, var descent)) {
-                var exactness = new Exactness(table, descent, segment.file());
+                var exactness = new Exactness(table, descent, segment);
                 List<Column> doubted =
                         used.stream().filter(exactness::isInDoubt).toList();
                 Predicate others = leavingOut(filter, doubted);

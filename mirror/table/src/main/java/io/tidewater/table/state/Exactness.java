@@ -2,6 +2,7 @@ package io.tidewater.table.state;
 
 import com.google.common.collect.ImmutableList;
 import io.tidewater.table.metalog.ChangeColumns;
+import io.tidewater.table.metalog.Segment;
 import io.tidewater.table.parquet.ByteSource;
 import io.tidewater.table.parquet.DataFile;
 import io.tidewater.table.parquet.FileIndex;
@@ -9,8 +10,10 @@ import io.tidewater.table.row.Operation;
 import io.tidewater.table.schema.Column;
 import io.tidewater.table.schema.Predecessor;
 import io.tidewater.table.schema.TableSchema;
+import io.tidewater.table.schema.Value;
 import io.tidewater.table.vector.BytesVector;
 import io.tidewater.table.vector.ColumnVector;
+import io.tidewater.table.vector.LongVector;
 import io.tidewater.table.vector.Mask;
 import java.util.List;
 import java.util.Optional;
@@ -19,7 +22,9 @@ import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 
 /** Finds the entries of one of a feed's files that the table's present columns cannot show. They would read as null. */
-public record Exactness(TableSchema table, Descent descent, DataFile file) {
+public record Exactness(TableSchema table, Descent descent, Segment segment) {
+    private static final String DROPPED_FIELDS = "dropped_fields_before";
+
     /**
      * @param rows tests those of the row group
      * @param reason follows the words "an entry"
@@ -31,15 +36,32 @@ public record Exactness(TableSchema table, Descent descent, DataFile file) {
         Column resolved = descent.resolve(column);
         return !ChangeColumns.ALL.contains(column)
                 && (Predecessor.isUnknown(resolved)
-                        || file.asStored(resolved).id() != resolved.id()
-                        || file.strands(resolved)
-                        || !descent.keepsKey(table));
+                        || file().asStored(resolved).id() != resolved.id()
+                        || file().strands(resolved)
+                        || !descent.keepsKey(table)
+                        || mayHaveDroppedFields(column));
+    }
+
+    /** The time before which the column's values may have a field that an earlier release saw dropped. */
+    public static Optional<Long> droppedFieldsBefore(Column column) {
+        return column.attributes().get(DROPPED_FIELDS).map(Long::valueOf);
+    }
+
+    private boolean mayHaveDroppedFields(Column column) {
+        return droppedFieldsBefore(column)
+                .filter(time -> !(segment.stats(ChangeColumns.COMMIT_TIME).min() instanceof Value.OfLong(long first))
+                        || first < time)
+                .isPresent();
+    }
+
+    private DataFile file() {
+        return segment.file();
     }
 
     /** @param group reads one row group's columns, as the file is to be asked for them */
     public List<Flaw> flaws(Column column, Function<Column, ColumnVector> group) {
         Column resolved = descent.resolve(column);
-        Column stored = file.asStored(resolved);
+        Column stored = file().asStored(resolved);
         var operations = (BytesVector) group.apply(ChangeColumns.OPERATION);
         IntPredicate isDelete = row -> ChangeColumns.operation(operations, row) == Operation.DELETE;
         var flaws = ImmutableList.<Flaw>builder();
@@ -49,7 +71,7 @@ public record Exactness(TableSchema table, Descent descent, DataFile file) {
         if (Predecessor.isUnknown(resolved)) {
             flaws.add(new Flaw(
                     isDelete.negate(), "is from when column \"%s\" was not mirrored".formatted(column.name())));
-        } else if (file.strands(resolved)) {
+        } else if (file().strands(resolved)) {
             flaws.add(new Flaw(
                     isDelete.negate(),
                     "is from before a change of type of column \"%s\" that an earlier release did not record"
@@ -62,6 +84,15 @@ public record Exactness(TableSchema table, Descent descent, DataFile file) {
                     "has a value in column \"%s\" that the column's new type cannot hold exactly"
                             .formatted(column.name())));
         }
+        if (mayHaveDroppedFields(column)) {
+            long before = droppedFieldsBefore(column).orElseThrow();
+            var times = (LongVector) group.apply(segment.resolve(ChangeColumns.COMMIT_TIME));
+            ColumnVector shown = group.apply(resolved);
+            flaws.add(new Flaw(
+                    isDelete.negate().and(row -> times.get(row) < before && !shown.isNull(row)),
+                    "is from an earlier release, and may have a dropped field in column \"%s\""
+                            .formatted(column.name())));
+        }
         return flaws.build();
     }
 
@@ -70,7 +101,7 @@ public record Exactness(TableSchema table, Descent descent, DataFile file) {
         List<Column> doubted = table.columns().stream().filter(this::isInDoubt).toList();
         return doubted.isEmpty()
                 ? Optional.empty()
-                : FileIndex.read(file, source).rowGroups().stream()
+                : FileIndex.read(file(), source).rowGroups().stream()
                         .flatMap(group -> doubted.stream()
                                 .flatMap(column -> flaws(column, wanted -> group.read(source, wanted)).stream())
                                 .filter(flaw -> IntStream.range(0, group.rows())

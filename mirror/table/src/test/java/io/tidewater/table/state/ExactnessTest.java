@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidewater.table.key.Key;
 import io.tidewater.table.key.KeyRange;
 import io.tidewater.table.metalog.ChangeColumns;
+import io.tidewater.table.metalog.Segment;
 import io.tidewater.table.parquet.ColumnStats;
 import io.tidewater.table.parquet.DataFile;
 import io.tidewater.table.schema.Column;
@@ -12,6 +13,7 @@ import io.tidewater.table.schema.ColumnType;
 import io.tidewater.table.schema.TableSchema;
 import io.tidewater.table.vector.BytesVector;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -50,6 +52,10 @@ class ExactnessTest {
         return new Exactness(
                 new TableSchema(1, 2, "public", "t", List.of(ID, RETYPED), List.of(1)),
                 Descent.NONE,
-                new DataFile("file", 0, 1, false, 0, 0, 2, 0, KeyRange.enclosing(key, key), stats));
+                new Segment(
+                        Segment.Kind.REWRITES,
+                        new DataFile("file", 0, 1, false, 0, 0, 2, 0, KeyRange.enclosing(key, key), stats),
+                        0,
+                        Optional.empty()));
     }
 }
