@@ -7,7 +7,6 @@ import io.tidewater.scan.ReadException;
 import io.tidewater.scan.snapshot.AsOf;
 import io.tidewater.scan.snapshot.MirrorSnapshot;
 import io.tidewater.scan.snapshot.Snapshot;
-import io.tidewater.table.metalog.Commit;
 import io.tidewater.table.schema.ClockFall;
 import io.tidewater.table.schema.SkippedPositions;
 import java.time.Duration;
@@ -34,7 +33,7 @@ final class PastReads {
             Timeline timeline = reads.awaitTimeline(reads.patience(options, ProvenReads.LIMIT));
             MirrorSnapshot newest = timeline.served(database).snapshot();
             requireOnePosition(asOf, timeline, cancellation);
-            if (asOf.excludes(new Commit(newest.position(), newest.stamp().commitTimeMicros()))) {
+            if (asOf.excludes(newest)) {
                 requireNotSkipped(asOf, newest);
                 return reads.admitPast(timeline.passed(asOf, cancellation));
             } else if (isAt(asOf, newest)) {

@@ -166,7 +166,7 @@ final class SessionReads {
     Optional<Snapshot> likely() {
         if (pinned == null && readsPast() && latest().isPresent()) {
             try {
-                return past();
+                return latest().filter(wishes().asOf.orElseThrow()::excludes).isPresent() ? past() : latest();
             } catch (ReadException _) {
                 // The read will say why. Until then the session must be able to take the setting back.
                 return latest();

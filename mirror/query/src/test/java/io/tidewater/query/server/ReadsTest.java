@@ -61,6 +61,15 @@ class ReadsTest {
     }
 
     @Test
+    void aTimeThatTheMirrorHasNotReachedIsAwaitedOnce() throws SQLException {
+        rows(live, "SET tidewater.as_of = '2020-01-01 00:00+00'");
+
+        assertThat(failure(live, COUNT)).isEqualTo("55000");
+
+        assertThat(server.mirror.searchesOfPast).hasValue(1);
+    }
+
+    @Test
     void eachStatementOfAReadCommittedBlockIsANewRead() throws SQLException {
         live.setAutoCommit(false);
         assertThat(rows(live, COUNT)).containsExactly("10|1");

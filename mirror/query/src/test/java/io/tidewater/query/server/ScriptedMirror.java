@@ -14,6 +14,7 @@ import io.tidewater.scan.ReadException;
 import io.tidewater.scan.Scan;
 import io.tidewater.scan.ScanCounts;
 import io.tidewater.scan.ScanRequest;
+import io.tidewater.scan.snapshot.AsOf;
 import io.tidewater.scan.snapshot.Snapshot;
 import io.tidewater.scan.split.Split;
 import io.tidewater.table.schema.Attributes;
@@ -33,6 +34,7 @@ import java.util.stream.IntStream;
 /** A mirror whose tables, position and head checks a test sets. Its scans ignore filters. */
 final class ScriptedMirror implements Mirror {
     final AtomicInteger scansPlanned = new AtomicInteger();
+    final AtomicInteger searchesOfPast = new AtomicInteger();
     volatile Runnable beforeRead = () -> {};
     volatile Runnable onScan = () -> {};
     volatile Runnable beforeReadOfLive = () -> {};
@@ -114,6 +116,12 @@ final class ScriptedMirror implements Mirror {
     @Override
     public NodeReport report() {
         return new NodeReport(!cutOff, false, problems, Map.of());
+    }
+
+    @Override
+    public Snapshot asOf(Database database, AsOf asOf, Cancellation cancellation) {
+        searchesOfPast.incrementAndGet();
+        return Mirror.super.asOf(database, asOf, cancellation);
     }
 
     private record Contents(TableSchema schema, RowBlock rows) {}

@@ -15,6 +15,10 @@ public sealed interface AsOf {
         return excludes(new Commit(end.position(), end.commitTimeMicros()));
     }
 
+    default boolean excludes(Snapshot snapshot) {
+        return excludes(new Commit(snapshot.position(), snapshot.stamp().commitTimeMicros()));
+    }
+
     record AtPosition(Position position) implements AsOf {
         @Override
         public boolean excludes(Commit commit) {
