@@ -14,6 +14,7 @@ import io.tidewater.dialect.plan.Slot;
 import io.tidewater.dialect.plan.SortKey;
 import io.tidewater.dialect.syntax.Node;
 import io.tidewater.dialect.syntax.Query;
+import io.tidewater.dialect.syntax.SameWording;
 import io.tidewater.dialect.syntax.Source;
 import io.tidewater.dialect.type.SqlType;
 import io.tidewater.pgsql.PgException;
@@ -43,6 +44,12 @@ final class SelectAnalyzer {
     /** By its place, how each column was written that no star stands for. */
     private final Map<Integer, Node> written = new HashMap<>();
 
+    /** The keys that hold a subquery, by how they are written. No two analyses of a subquery are equal, so each gets only one. */
+    private final Map<Node, Expr> subqueryKeys = new LinkedHashMap<>();
+
+    /** Whether it groups or removes duplicates, so that some of its expressions must be the same as others. */
+    private boolean matchesKeys;
+
     // The stage reached so far, and the expressions that later stages need, in terms of its slots.
     private Input from = Input.ONE_ROW;
     private List<Expr> where = List.of();
@@ -67,8 +74,17 @@ final class SelectAnalyzer {
     Rows analyze(Query.Select select) {
         boolean around = analysis.matchesGroupingKeys;
         analysis.matchesGroupingKeys = !select.groupingSets().isEmpty();
+        matchesKeys = analysis.matchesGroupingKeys
+                || select.distinct()
+                || !select.distinctOn().isEmpty();
         try {
             return inStages(select);
+        } catch (PgException e) {
+            boolean isMismatch = e.state() == SqlState.GROUPING_ERROR || e.state() == SqlState.INVALID_COLUMN_REFERENCE;
+            throw isMismatch && !subqueryKeys.isEmpty()
+                    ? PgException.unsupported("matching this expression with a key that holds a subquery")
+                            .withDetail(e.getMessage())
+                    : e;
         } finally {
             analysis.matchesGroupingKeys = around;
         }
@@ -217,7 +233,14 @@ final class SelectAnalyzer {
             return FromNamespace.find(distinct, parts.getFirst())
                     .map(found -> NamedValue.names(columns).indexOf(found.name()));
         }
-        return Optional.empty();
+        return written.keySet().stream()
+                .filter(index ->
+                        isSubqueryKey(columns.get(index).value()) && SameWording.test(written.get(index), node))
+                .findFirst();
+    }
+
+    private boolean isSubqueryKey(Expr value) {
+        return matchesKeys && value.contains(Expr.Subquery.class::isInstance);
     }
 
     private void pinPosition(Node node) {
@@ -231,6 +254,14 @@ final class SelectAnalyzer {
     /** A key that equals an output is computed once for both, which shows if it is volatile or a set. */
     private Expr key(ExpressionAnalyzer expressions, Node node) {
         Expr key = expressions.analyze(node);
+        if (isSubqueryKey(key)) {
+            subqueryKeys.put(node, key);
+            key = subqueryKeys.entrySet().stream()
+                    .filter(earlier -> SameWording.test(earlier.getKey(), node))
+                    .findFirst()
+                    .orElseThrow()
+                    .getValue();
+        }
         if (Core.returnsSet(key) || Choices.isVolatile(key)) {
             analysis.literals.pinAllIn(key);
             columns.forEach(column -> analysis.literals.pinAllIn(column.value()));
@@ -246,6 +277,9 @@ final class SelectAnalyzer {
                             Expr key = place.map(index -> columns.get(index).value())
                                     .orElseGet(() -> key(expressions, node));
                             ExpressionAnalyzer.refuseAggregates(key, "GROUP BY");
+                            if (isSubqueryKey(key)) {
+                                subqueryKeys.putIfAbsent(node, key);
+                            }
                             if (select.groupingSets().size() > 1
                                     && place.filter(index -> repeatsColumn(index, computed))
                                             .isPresent()) {

@@ -146,3 +146,9 @@ SELECT r, count(p) FROM generate_series(-500, 500, 7) r LEFT JOIN generate_serie
 SELECT id FROM twos WHERE id IN (SELECT x.id FROM ones y LEFT JOIN ones x ON x.b BETWEEN y.a AND y.b)
 SELECT r, count(p) FROM generate_series(-20, 20) r LEFT JOIN generate_series(-90, 90) p ON p BETWEEN r AND r + 100 / r WHERE abs(r) > 0 GROUP BY r
 SELECT code, count(p) FROM generate_series(1, 30) p RIGHT JOIN unnest(ARRAY['5', 'none', '29', '70']) code ON p BETWEEN code::int AND code::int + 3 WHERE code ~ '^\d+$' GROUP BY code
+SELECT EXISTS (SELECT FROM twos t WHERE t.id = x.a + 1), count(*) FROM ones x GROUP BY EXISTS (SELECT FROM twos t WHERE t.id = x.a + 1)
+SELECT CASE WHEN a IN (SELECT id FROM twos) THEN 'in' ELSE 'out' END, count(*) FROM ones GROUP BY ROLLUP (CASE WHEN a IN (SELECT id FROM twos) THEN 'in' ELSE 'out' END)
+SELECT count(*) FROM ones x GROUP BY (SELECT max(id) FROM twos t WHERE t.id < x.a) ORDER BY (SELECT max(id) FROM twos t WHERE t.id < x.a) DESC LIMIT 2
+SELECT DISTINCT (SELECT max(id) FROM twos t WHERE t.id < x.a) FROM ones x ORDER BY (SELECT max(id) FROM twos t WHERE t.id < x.a) LIMIT 2
+SELECT DISTINCT ON ((SELECT max(id) FROM twos t WHERE t.id < x.a)) id FROM ones x ORDER BY (SELECT max(id) FROM twos t WHERE t.id < x.a), id
+SELECT (SELECT max(id) FROM twos t WHERE t.id < x.a OFFSET 1), (SELECT max(id) FROM twos t WHERE t.id < x.a OFFSET 0) FROM ones x GROUP BY 1, (SELECT max(id) FROM twos t WHERE t.id < x.a OFFSET 0)
