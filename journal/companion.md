@@ -23,7 +23,7 @@ A view with `security_barrier` over each foreign table keeps joins, orders and a
 - **One database for each workspace,** shared only among one user's statements. A database for each session would thrash under a pool.
 - **Results are spooled.** That makes cursors, a retry after a crash and a quick return of the workspace trivial. The price is the time to the first row.
 - **Only the source's major version.** The dialect refuses some forms just because versions differ on them.
-- **`now()`, `current_setting` and interval arithmetic are marked immutable there.** `postgres_fdw` sends no stable expression, so a window of seven days would have read the whole table. Plans are discarded before each statement.
+- **`now()`, `current_setting` and interval arithmetic are marked immutable there.** `postgres_fdw` sends no stable expression, so a window of seven days would have read the whole table. Plans are discarded before each statement. That had [two](bugs/companion-computed-unread-settings.md) [faults](bugs/companion-froze-a-domains-check.md).
 
 ## Cost
 

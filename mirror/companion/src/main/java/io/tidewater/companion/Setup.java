@@ -73,9 +73,7 @@ final class Setup {
         values.put("mirror.refused", Json.text(shown.refused()));
         asker.facts().forEach((name, value) -> values.put("mirror." + name, value));
         return "DISCARD PLANS; RESET ALL; SET LOCAL ROLE %s; SET LOCAL search_path = %s;"
-                        .formatted(
-                                identifier(role(asker.client())),
-                                Excerpt.searchPath(asker.schema().catalog()))
+                        .formatted(identifier(role(asker.client())), excerpt.searchPath())
                 + values.entrySet().stream()
                         .map(value ->
                                 "SET LOCAL %s = %s;".formatted(identifier(value.getKey()), literal(value.getValue())))

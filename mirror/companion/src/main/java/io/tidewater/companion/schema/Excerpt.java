@@ -61,6 +61,7 @@ public final class Excerpt {
     private static final Set<SqlState> OF_WRONG_TYPES = Set.of(
             SqlState.DATATYPE_MISMATCH,
             SqlState.UNDEFINED_FUNCTION,
+            SqlState.UNDEFINED_COLUMN,
             SqlState.CANNOT_COERCE,
             SqlState.WRONG_OBJECT_TYPE);
 
@@ -229,6 +230,15 @@ public final class Excerpt {
         return texts.stream().flatMap(text -> text.tokens().stream());
     }
 
+    /** Whether it may call a function that declares variables. */
+    public boolean hasVariables() {
+        return definitionsMention("declare");
+    }
+
+    public String searchPath() {
+        return searchPath(source.catalog());
+    }
+
     /** As SET takes it. An empty name finds nothing. */
     public static String searchPath(Catalog catalog) {
         return Stream.concat(
@@ -247,6 +257,11 @@ public final class Excerpt {
     /** Each comes after those that it needs. */
     public Map<ObjectName, Declaration> declarations() {
         return declarations;
+    }
+
+    /** Whether only a stand-in without columns has that relation's name. */
+    boolean isUnreadable(ObjectName name) {
+        return relations.isUnreadable(name);
     }
 
     public boolean hasRelation(String name) {

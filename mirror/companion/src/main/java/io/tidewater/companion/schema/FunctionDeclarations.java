@@ -228,7 +228,7 @@ final class FunctionDeclarations {
                         text.procedural() ? "plpgsql" : "sql",
                         volatility,
                         options.strict() ? "STRICT" : "",
-                        path,
+                        path + (text.catchesErrors() ? " SET mirror.catches = on" : ""),
                         body.quoted() ? "AS " + literal(text.forCompanion()) : text.forCompanion());
     }
 

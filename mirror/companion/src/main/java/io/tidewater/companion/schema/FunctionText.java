@@ -82,15 +82,45 @@ record FunctionText(SqlText text, boolean procedural) {
                                         "discard")));
     }
 
+    boolean catchesErrors() {
+        return procedural && text.words().anyMatch(this::startsHandlers);
+    }
+
     String forCompanion() {
-        return SqlText.of(text.replacing(index -> procedural ? guarded(index) : Optional.empty()))
+        return SqlText.of(text.replacing(index -> isComparedSetting(index)
+                        ? Optional.of(ObjectName.OWN_SCHEMA + ".compared_setting")
+                        : procedural ? guarded(index) : Optional.empty()))
                 .forCompanion();
     }
 
-    private Optional<String> guarded(int index) {
-        if (text.isKeyword(index, "exception")
+    /** The source's planner reads a setting in a query's plain condition too, so there it may narrow a scan beneath any handler. */
+    private boolean isComparedSetting(int call) {
+        if (!text.isKeyword(call, "current_setting")
+                || !text.isCall(call)
+                || text.qualifier(call).isPresent()) {
+            return false;
+        }
+        int depth = 0;
+        for (int index = call - 1; index >= 0 && !text.at(index).isSymbol(";"); index--) {
+            if (text.at(index).isSymbol(")")) {
+                depth++;
+            } else if (depth > 0) {
+                depth -= text.at(index).isSymbol("(") ? 1 : 0;
+            } else if (text.isKeyword(index, "where", "on", "select", "case", "coalesce", "or", "then", "loop")) {
+                return text.isKeyword(index, "where", "on");
+            }
+        }
+        return false;
+    }
+
+    private boolean startsHandlers(int index) {
+        return text.isKeyword(index, "exception")
                 && text.isKeyword(index + 1, "when")
-                && text.at(index - 1).isSymbol(";")) {
+                && text.at(index - 1).isSymbol(";");
+    }
+
+    private Optional<String> guarded(int index) {
+        if (startsHandlers(index)) {
             boolean mayCatch = text.words().anyMatch(this::startsDoubtfulHandler);
             return Optional.of("EXCEPTION " + (mayCatch ? HANDLER_OF_STAND_INS : "") + FIRST_HANDLER);
         }

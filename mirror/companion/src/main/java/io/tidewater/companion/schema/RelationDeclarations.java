@@ -61,6 +61,10 @@ final class RelationDeclarations {
         return found.contains(name);
     }
 
+    boolean isUnreadable(ObjectName name) {
+        return unreadable.contains(name);
+    }
+
     boolean isOwnView(ObjectName name) {
         return ownViews.contains(name);
     }
@@ -371,11 +375,7 @@ final class RelationDeclarations {
                 if (partitioned.contains(word)
                         && text.isKeyword(start - (text.at(start - 1).isSymbol("(") ? 2 : 1), "only")) {
                     throw new Declined("ONLY leaves out the partitions of " + word);
-                } else if ((text.at(start - 1).isSymbol("::")
-                                || text.at(index + 1).isSymbol("%")
-                                || (text.isKeyword(start - 1, "as")
-                                        && text.at(index + 1).isSymbol(")")))
-                        && unreadable.stream().anyMatch(name -> name.name().equals(word))) {
+                } else if (unreadable.stream().anyMatch(name -> name.name().equals(word)) && text.mayBeType(index)) {
                     throw new Declined("it lacks the columns of " + word);
                 }
                 int alias = text.isKeyword(index + 1, "as") ? index + 2 : index + 1;

@@ -52,6 +52,26 @@ public record SqlText(String sql, List<Token> tokens) {
                 : Optional.empty();
     }
 
+    /** Whether a name stands where a cast, a literal or a variable of PL/pgSQL has its type. */
+    boolean mayBeType(int index) {
+        int start = qualifier(index).isPresent() ? index - 2 : index;
+        Token next = at(index + 1);
+        return at(start - 1).isSymbol("::")
+                || next.isSymbol("%")
+                || next.kind() == Token.Kind.STRING
+                || (isKeyword(start - 1, "as")
+                        && (next.isSymbol(")") || next.isSymbol("[") || isKeyword(index + 1, "array")))
+                || followsVariable(start);
+    }
+
+    private boolean followsVariable(int index) {
+        int variable = index - (isKeyword(index - 1, "constant") ? 2 : 1);
+        return at(variable).isIdentifier()
+                && (at(variable - 1).isSymbol(";") || isKeyword(variable - 1, "declare"))
+                && words().filter(word -> word < index && isKeyword(word, "declare", "begin")).max().stream()
+                        .anyMatch(section -> isKeyword(section, "declare"));
+    }
+
     public boolean isCall(int index) {
         return at(index + 1).isSymbol("(");
     }

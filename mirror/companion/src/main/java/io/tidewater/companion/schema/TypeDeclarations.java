@@ -1,9 +1,11 @@
 package io.tidewater.companion.schema;
 
 import static io.tidewater.pgsql.lexer.Quoting.identifier;
+import static io.tidewater.pgsql.lexer.Quoting.literal;
 import static java.util.stream.Collectors.joining;
 
 import com.google.common.collect.Lists;
+import com.google.common.hash.Hashing;
 import io.tidewater.dialect.Actor;
 import io.tidewater.dialect.type.SqlType;
 import io.tidewater.dialect.type.SqlTypes;
@@ -20,9 +22,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.regex.Pattern;
 
 /** The source's enums, domains and composite types. */
 final class TypeDeclarations {
+    private static final Pattern OF_SESSION =
+            Pattern.compile("now|\\w+_timestamp|current_\\w+|localtime(stamp)?|date|timestamp|interval");
+
     private final Excerpt excerpt;
     private final Set<ObjectName> withParts = new HashSet<>();
     private final Set<ObjectName> plainDomains = new HashSet<>();
@@ -95,7 +101,8 @@ final class TypeDeclarations {
                 labels.putIfAbsent(name, scalar.labels());
             }
             return Optional.of(name.quoted() + brackets)
-                    .filter(_ -> !user.isStray() && (excerpt.isBrought(name) || excerpt.need(name, needs)));
+                    .filter(_ -> !user.isStray()
+                            && (excerpt.isBrought(name) || (excerpt.need(name, needs) && !excerpt.isUnreadable(name))));
         }
         String name = scalar.identity().typeName();
         builtIns.add(name);
@@ -144,19 +151,40 @@ final class TypeDeclarations {
     }
 
     private Optional<String> domain(ObjectName name, SourceDomain domain, Set<ObjectName> needs) {
-        SqlText checks = SqlText.of(domain.checks().stream()
-                .map(check -> " CONSTRAINT %s CHECK (%s)".formatted(identifier(check.name()), check.condition()))
-                .collect(joining()));
-        if (domain.obstacle().or(() -> ClosedNames.firstIn(checks)).isPresent()) {
+        if (domain.obstacle().isPresent()
+                || domain.checks().stream()
+                        .anyMatch(check -> ClosedNames.firstIn(SqlText.of(check.condition()))
+                                .isPresent())) {
             return Optional.empty();
         }
         domains.add(name.name());
         SqlType base = SqlType.parse(domain.base());
         Optional<String> spelt =
                 spell(base, -1, needs).map(type -> base.scalar().identity() instanceof UserType ? type : domain.base());
-        needs.addAll(excerpt.read(checks, excerpt.source.catalog()));
-        return spelt.map(type -> "CREATE DOMAIN %s AS %s%s%s"
-                .formatted(name.quoted(), type, domain.notNull() ? " NOT NULL" : "", checks.forCompanion()));
+        String checks = domain.checks().stream()
+                .map(check -> check(name, check.name(), SqlText.of(check.condition()), needs))
+                .collect(joining());
+        return spelt.map(type -> "CREATE DOMAIN %s AS %s%s;%s"
+                .formatted(name.quoted(), type, domain.notNull() ? " NOT NULL" : "", checks));
+    }
+
+    /**
+     * PostgreSQL keeps a domain's checks with their constants computed, and here the time and the settings are constants. So a check
+     * that may read those goes into a function, whose plan ends with the statement.
+     */
+    private String check(ObjectName domain, String name, SqlText condition, Set<ObjectName> needs) {
+        needs.addAll(excerpt.read(condition, excerpt.source.catalog()));
+        String add = "ALTER DOMAIN %s ADD CONSTRAINT %s CHECK".formatted(domain.quoted(), identifier(name));
+        if (condition
+                .words()
+                .noneMatch(
+                        index -> OF_SESSION.matcher(condition.at(index).text()).matches())) {
+            return "%s (%s);".formatted(add, condition.sql());
+        }
+        String function = "%s.check_%s"
+                .formatted(ObjectName.OWN_SCHEMA, Hashing.murmur3_128().hashUnencodedChars(condition.sql()));
+        return "CREATE OR REPLACE FUNCTION %s(value anyelement) RETURNS boolean LANGUAGE plpgsql STABLE AS %s; %s (%1$s(VALUE));"
+                .formatted(function, literal("BEGIN RETURN " + condition.forCompanion() + "; END"), add);
     }
 
     private Optional<String> composite(ObjectName name, Set<ObjectName> needs) {

@@ -23,6 +23,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** A database with one session. It has only those of the source's objects that its statements have named. One thread uses it at a time. */
 public final class Workspace implements AutoCloseable {
@@ -42,6 +43,9 @@ public final class Workspace implements AutoCloseable {
     private final Set<String> schemas = new HashSet<>(Set.of("public", "pg_catalog"));
     private final Map<Integer, SqlType> types = new HashMap<>();
     private int declarations;
+
+    /** The search path under which functions may have found the types of their variables. PL/pgSQL never looks again by itself. */
+    private @Nullable String compiledUnder;
 
     Workspace(Key key, String database, Link link, Path files, Runnable drop) {
         this.key = key;
@@ -66,14 +70,27 @@ public final class Workspace implements AutoCloseable {
                 .filter(name -> !Objects.equals(
                         declared.get(name), wanted.declarations().get(name)))
                 .toList();
-        if (changed.isEmpty()) {
-            return;
+        String path = wanted.searchPath();
+        boolean recompiles = compiledUnder != null
+                && (changed.stream().anyMatch(name -> name.kind() == ObjectName.Space.TYPE)
+                        || (wanted.hasVariables() && !path.equals(compiledUnder)));
+        if (!changed.isEmpty() || recompiles) {
+            redeclare(wanted, changed, recompiles, check);
         }
+        compiledUnder = wanted.hasVariables() ? path : compiledUnder;
+    }
+
+    private void redeclare(Excerpt wanted, List<ObjectName> changed, boolean recompiles, Runnable check) {
         try (Link declarer = key.server().connect(database, Server.DECLARER, check)) {
             // Cancelling a step would leave its outcome unknown.
             declarer.stopChecking();
             declarer.run(
                     "SET search_path = pg_catalog; SET check_function_bodies = off; SET lock_timeout = '1s'; SET TimeZone = 'UTC'");
+            if (recompiles) {
+                declarations++;
+                declarer.run("SELECT %s.recompile()".formatted(ObjectName.OWN_SCHEMA));
+                compiledUnder = null;
+            }
             changed.forEach(name -> retire(name, declarer));
             wanted.declarations().forEach((name, declaration) -> {
                 if (!declared.containsKey(name)) {

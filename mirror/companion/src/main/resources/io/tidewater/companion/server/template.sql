@@ -63,12 +63,13 @@ RENAME TO pg_own_setting;
 ALTER FUNCTION pg_catalog.current_setting (text, boolean)
 RENAME TO pg_own_setting;
 
--- On within a function that sets its own search path.
+-- On within a function that sets its own search path, and within one that catches errors.
 GRANT
 SET
-  ON PARAMETER mirror.own_path TO PUBLIC;
+  ON PARAMETER mirror.own_path,
+  mirror.catches TO PUBLIC;
 
-CREATE FUNCTION pg_catalog.current_setting (name text, missing_ok boolean DEFAULT false) RETURNS text LANGUAGE plpgsql IMMUTABLE STRICT SECURITY DEFINER
+CREATE FUNCTION constant_setting (name text, missing_ok boolean) RETURNS text LANGUAGE plpgsql IMMUTABLE STRICT SECURITY DEFINER
 SET
   search_path = pg_catalog,
   pg_temp AS $$
@@ -81,6 +82,32 @@ BEGIN
   IF value IS NULL AND NOT missing_ok THEN RAISE undefined_object USING MESSAGE = format('unrecognized configuration parameter "%s"', name); END IF;
   RETURN value;
 END $$;
+
+CREATE FUNCTION stable_setting (name text, missing_ok boolean) RETURNS text LANGUAGE plpgsql STABLE AS $$
+BEGIN
+  RETURN "tidewater companion".constant_setting(name, missing_ok);
+END $$;
+
+CREATE FUNCTION has_value (name text, missing_ok boolean) RETURNS boolean IMMUTABLE SECURITY DEFINER RETURN coalesce(
+  (pg_own_setting ('mirror.settings')::jsonb ->> lower(name COLLATE "C")) <> '',
+  missing_ok
+  AND strpos(name COLLATE "C", '.') > 0
+  AND NOT pg_own_setting ('mirror.refused')::jsonb ? lower(name COLLATE "C")
+);
+
+CREATE FUNCTION catches () RETURNS boolean IMMUTABLE SECURITY DEFINER RETURN coalesce(pg_own_setting ('mirror.catches', true) = 'on', false);
+
+-- Only a constant narrows a scan, but the planner computes constants even in branches that no row takes, where the source would not.
+-- So a setting is none while it has no value, nor where a handler could take that error for its own.
+CREATE FUNCTION compared_setting (name text, missing_ok boolean DEFAULT false) RETURNS text STABLE RETURN CASE
+  WHEN has_value (name, missing_ok) THEN constant_setting (name, missing_ok)
+  ELSE stable_setting (name, missing_ok)
+END;
+
+CREATE FUNCTION pg_catalog.current_setting (name text, missing_ok boolean DEFAULT false) RETURNS text STABLE RETURN CASE
+  WHEN catches () THEN stable_setting (name, missing_ok)
+  ELSE compared_setting (name, missing_ok)
+END;
 
 DO $$
 DECLARE f record;
@@ -143,6 +170,15 @@ BEGIN
       END IF;
       EXECUTE format('ALTER %s %s RENAME TO %I', o.class, o.identity, format('%s (outdated %s)', left(name, CASE WHEN octet_length(name) > 40 THEN 10 ELSE 40 END), o.oid));
     END;
+  END LOOP;
+END $$;
+
+-- PL/pgSQL compiles a function again once its row has changed.
+CREATE FUNCTION recompile () RETURNS void LANGUAGE plpgsql AS $$
+DECLARE f regprocedure;
+BEGIN
+  FOR f IN SELECT oid FROM pg_proc WHERE proowner = '"tidewater declarer"'::regrole AND prokind = 'f' AND prosrc ~* '\mdeclare\M' LOOP
+    EXECUTE format('ALTER FUNCTION %s COST 100', f);
   END LOOP;
 END $$;
 

@@ -102,6 +102,18 @@ class CompanionTest {
     }
 
     @Test
+    void aSettingNarrowsTheScan() throws SQLException {
+        try (Connection connection = server.connect()) {
+            rows(connection, "SET app.n = 7");
+            assertThat(
+                            rows(
+                                    connection,
+                                    "EXPLAIN SELECT hashint8(n) FROM numbers WHERE n = coalesce(current_setting('app.none', true), current_setting('app.n'))::int"))
+                    .anyMatch(line -> line.endsWith("WHERE ((n = 7))"));
+        }
+    }
+
+    @Test
     void theClockAndThePositionAreThoseOfTheSession() throws SQLException {
         String facts =
                 "SELECT now(), current_timestamp, localtimestamp, current_database(), pg_backend_pid(), version(), tidewater_position(), current_user";

@@ -4,6 +4,7 @@ import static io.tidewater.cluster.TestCluster.rows;
 import static io.tidewater.cluster.TestCluster.update;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.google.common.base.Equivalence;
 import com.google.common.base.Splitter;
@@ -270,6 +271,42 @@ class CompanionIT {
         try (Connection tenant = DriverManager.getConnection(tenantUrl)) {
             assertThat(rows(tenant, "SELECT convert_from(decode('fc', 'hex'), 'LATIN1')"))
                     .containsExactly("ü");
+        }
+    }
+
+    @Test
+    void theRowOfAClosedTableIsNotTakenForEmpty() throws SQLException {
+        try (Connection tenant = DriverManager.getConnection(tenantUrl)) {
+            assertFails(tenant, "SELECT first_of_staff()", "0A000", "staff");
+            assertFails(tenant, "SELECT name FROM all_staff()", "0A000", "staff");
+            assertThat(rows(tenant, "SELECT count_staff()")).containsExactly("1");
+        }
+    }
+
+    @Test
+    void aFunctionsVariablesFollowTheirTypes() throws SQLException {
+        String call = "SELECT stock_total()";
+        try (Connection source = postgres.connect("postgres");
+                Connection live = cluster.mirror("live")) {
+            update(source, """
+                CREATE SCHEMA rough; CREATE TABLE rough.stock AS SELECT 1 AS n;
+                SET search_path = public, rough; CREATE SCHEMA fine; CREATE TABLE fine.stock AS SELECT 1.0 AS n;
+                CREATE FUNCTION stock_total() RETURNS text LANGUAGE plpgsql AS 'DECLARE v stock.n%TYPE = 1.25; BEGIN RETURN v; END'""");
+            update(live, "SET search_path = rough, public");
+            Eventually.until("it is answered", () -> catchThrowable(() -> rows(live, call)) == null);
+            assertThat(rows(live, call)).containsExactly("1");
+
+            update(source, "ALTER TABLE rough.stock ALTER n TYPE numeric(5, 1)");
+            Eventually.until(
+                    "the new type is served",
+                    () -> catchThrowable(
+                                    () -> assertThat(rows(live, "TABLE stock")).containsExactly("1.0"))
+                            == null);
+            assertThat(rows(live, call)).containsExactly("1.3");
+
+            update(live, "SET search_path = fine, public");
+            Eventually.until("it is answered", () -> catchThrowable(() -> rows(live, call)) == null);
+            assertThat(rows(live, call)).containsExactly("1.25");
         }
     }
 

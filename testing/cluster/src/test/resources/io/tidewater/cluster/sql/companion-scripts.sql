@@ -69,5 +69,12 @@ SELECT sum(place) AS grade, hashtext('') FROM graded_drifts
 SELECT sum(graded_tides.id * r.grade), hashtext('') FROM graded_tides, (SELECT 2 AS grade) r
 WITH d AS NOT MATERIALIZED (TABLE drifts) SELECT count(last), hashtext('') FROM (SELECT place, max(name) AS last, sum(x) s FROM d GROUP BY 1) a JOIN (SELECT place, sum(x) s FROM d GROUP BY 1) b USING (place, s)
 CREATE TEMP VIEW d AS TABLE drifts ;; SELECT count(last), hashtext('') FROM (SELECT place, max(name) AS last, sum(x) s FROM d GROUP BY 1) a JOIN (SELECT place, sum(x) s FROM drifts GROUP BY 1) b USING (place, s)
+SELECT rate_or_zero(n), may_rate(coalesce(n, 4)), rated_tide() FROM unnest('{1,3,NULL}'::int[]) n ;; SET app.rate = '' ;; SELECT rate_or_zero(n), may_rate(coalesce(n, 4)), rated_tide() FROM unnest('{1,3,NULL}'::int[]) n
+SET app.rate = 'all' ;; SELECT rate_or_zero(n), may_rate(coalesce(n, 4)), rated_tide() FROM unnest('{1,3,NULL}'::int[]) n ;; SET app.rate = 1 ;; SELECT rate_or_zero(n), may_rate(coalesce(n, 4)), rated_tide() FROM unnest('{1,3,NULL}'::int[]) n
+SELECT CASE WHEN n < 0 THEN usual_rate() ELSE hashtext('') END FROM generate_series(1, 2) n ;; SET app.rate = '' ;; SELECT CASE WHEN n < 0 THEN usual_rate() ELSE hashtext('') END FROM generate_series(1, 2) n
+SELECT now()::past IS NULL, hashtext('') ;; SELECT now()::past IS NULL, hashtext('') ;; SELECT (now() + '1 day')::past, hashtext('')
+SET app.rate = 1 ;; SELECT 1::own_rate, hashtext('') ;; SET app.rate = 2 ;; SELECT 2::own_rate, hashtext('') ;; SELECT 1::own_rate, hashtext('')
+SELECT NOT EXISTS (SELECT FROM drifts d WHERE d.place = t.id), count(*) FROM low_tides t GROUP BY EXISTS (SELECT FROM drifts d WHERE d.place = t.id) ORDER BY 1
+SELECT id, count(*) FROM low_tides t GROUP BY EXISTS (SELECT FROM drifts d WHERE d.place = t.id)
 SET search_path = public, ext ;; SELECT round(earth_distance(ll_to_earth(id, 0), ll_to_earth(0, 0))) FROM customers ORDER BY 1
 SET app.x = 7 ;; SELECT told('app.x'), told('app.y')

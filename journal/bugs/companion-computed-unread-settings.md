@@ -1,0 +1,15 @@
+# The companion computed settings that no row asked for
+
+**Found by** an independent tester (a model), on an application's functions.
+
+**How it showed.** `coalesce(rate, current_setting('app.rate')::numeric)` in a function with a handler took that handler for every row while the setting was missing or empty. A total was 0 in place of 2,000. Without a handler the statement failed. 0.5.0 was wrong only for an empty setting: [letting handlers catch a missing one](handler-missed-a-missing-setting.md) widened it.
+
+**Cause.** `current_setting` is immutable in the companion, so that it can narrow a scan. The planner then computes it, and its cast, in every branch.
+
+**Fix.** A setting is a constant only while it has a value, and never beneath a handler. The exception is a query's plain condition, which the source's planner computes too.
+
+**Tests.** The lines of `companion-scripts.sql` on `app.rate`, which failed before. `CompanionTest.aSettingNarrowsTheScan` guards what must stay.
+
+**Cost.** An empty setting narrows no scan. Beneath a handler, neither does one that another function returns. Neither was timed.
+
+**Left.** Outside any handler, a value that its cast refuses still fails in a branch that no row takes.

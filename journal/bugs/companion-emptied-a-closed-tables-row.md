@@ -1,0 +1,13 @@
+# The row type of a closed table had no fields in the companion
+
+**Found by** an independent tester (a model), on grants of views.
+
+**How it showed.** For a role that may read a view but not its table, `DECLARE r that_table` was always null, and `to_jsonb(r)` was `{}`.
+
+**Cause.** An empty type stands in for such a table. Only casts and `%ROWTYPE` were declined.
+
+**Fix.** No signature, column or field may have the stand-in as its type, and a statement is declined if a variable or a literal may have it. It gets `0A000`: the true type would show the names of a closed table's columns.
+
+**Test.** `CompanionIT.theRowOfAClosedTableIsNotTakenForEmpty`, which failed before.
+
+**Cost.** None.
