@@ -233,9 +233,10 @@ final class SelectAnalyzer {
             return FromNamespace.find(distinct, parts.getFirst())
                     .map(found -> NamedValue.names(columns).indexOf(found.name()));
         }
-        return written.keySet().stream()
-                .filter(index ->
-                        isSubqueryKey(columns.get(index).value()) && SameWording.test(written.get(index), node))
+        return written.entrySet().stream()
+                .filter(column -> isSubqueryKey(columns.get(column.getKey()).value())
+                        && SameWording.test(column.getValue(), node))
+                .map(Map.Entry::getKey)
                 .findFirst();
     }
 
