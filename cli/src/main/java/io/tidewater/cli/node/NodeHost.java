@@ -153,12 +153,12 @@ public final class NodeHost {
     }
 
     private void noteHighest(Metrics metrics) {
-        highest.ifPresent(it -> note(it, metrics, Gauges.CAPTURED_POSITION));
-        highestApplied.ifPresent(it -> note(it, metrics, Gauges.APPLIED_POSITION));
-    }
-
-    private static void note(HighestPosition kept, Metrics metrics, String gauge) {
-        metrics.gauge(gauge).ifPresent(position -> kept.note(HighestPosition.fromGauge(position)));
+        highest.ifPresent(it -> metrics.gauge(Gauges.CAPTURED_POSITION)
+                .ifPresent(position -> it.note(HighestPosition.fromGauge(position))));
+        // Exactly, while a gauge can be, since a backup may lack only one commit.
+        highestApplied.ifPresent(it -> metrics.gauge(Gauges.APPLIED_POSITION)
+                .ifPresent(position ->
+                        it.note(position < 0x1p53 ? (long) position : HighestPosition.fromGauge(position))));
     }
 
     private static List<String> withoutFigures(List<String> problems) {
