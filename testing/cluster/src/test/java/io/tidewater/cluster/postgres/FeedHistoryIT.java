@@ -111,6 +111,21 @@ class FeedHistoryIT {
     }
 
     @Test
+    @KnownBug(value = "Entries are checked before a join's bound rules them out", failsWith = "the reader is past it")
+    void anEntryThatCannotBeShownDoesNotStopAReaderWhoseJoinIsPastIt() throws SQLException {
+        change(
+                "CREATE TABLE slips (id int); INSERT INTO slips VALUES (1)",
+                "DELETE FROM slips",
+                "ALTER TABLE slips ADD PRIMARY KEY (id)");
+        change("CREATE TABLE seen (last bigint); INSERT INTO seen VALUES (%d); INSERT INTO slips VALUES (9)"
+                .formatted(position()));
+
+        assertThat(read("live", "SELECT id FROM \"slips$changes\" JOIN seen ON _position > last"))
+                .as("the reader is past it")
+                .containsExactly("9");
+    }
+
+    @Test
     void onlyAReaderWhoMissedEntriesOfANamesakeIsStopped() throws SQLException {
         change(
                 "CREATE TABLE twin (id int PRIMARY KEY); CREATE TABLE spare (id int PRIMARY KEY); INSERT INTO spare VALUES (9)");
