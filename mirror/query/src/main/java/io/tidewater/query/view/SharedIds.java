@@ -61,7 +61,9 @@ public final class SharedIds {
     }
 
     private void warnOfEnded(User user, OwnObjects own) {
-        for (int id : Sets.filter(user.grants().tables().tableIds(), isAmbiguous(own)::test)) {
+        Set<Integer> ids = Sets.union(
+                user.grants().tables().tableIds(), user.grants().feeds().tableIds());
+        for (int id : Sets.filter(ids, isAmbiguous(own)::test)) {
             LOG.warn(
                     "A grant to the user {} may have been for {} or for a table or view of the source, so it ends. Grant the one that was meant again.",
                     user.name(),
@@ -102,15 +104,16 @@ public final class SharedIds {
                 .filter(id -> !isAmbiguous.test(id))
                 .flatMap(id -> views.contains(id) ? Stream.of(id, id + SHIFT) : Stream.of(id))
                 .collect(Collectors.toSet());
+        UnaryOperator<Selection> followedIn =
+                it -> new Selection(it.all(), it.schemas(), followed.apply(it.tableIds()));
         return new AccessList(list.users().stream()
                 .map(user -> {
                     Grants held = user.grants();
-                    Selection tables = held.tables();
                     return user.withGrants(new Grants(
                             false,
                             held.asSource(),
-                            new Selection(tables.all(), tables.schemas(), followed.apply(tables.tableIds())),
-                            held.feeds(),
+                            followedIn.apply(held.tables()),
+                            followedIn.apply(held.feeds()),
                             followed.apply(held.unrestricted())));
                 })
                 .toList());

@@ -77,6 +77,18 @@ class SharedIdsTest {
         assertThat(own.views()).map(StoredView::id).doesNotContain(SHARED);
     }
 
+    @Test
+    void aGrantOfAFeedThatMayMeanEitherEndsToo() {
+        views.update(_ -> new OwnObjects(NEXT, List.of(), List.of(view(ALONE), view(SHARED))));
+        Selection feeds = Selection.ofTables(Set.of(1, SHARED));
+        users.update(list -> list.with(new User(new UUID(0, 1), "ana", "", "", new Grants(Selection.NONE, feeds))));
+
+        new SharedIds(List.of(table(1, 1), table(SHARED, SHARED)), List.of()).part(users, views);
+
+        assertThat(users.refresh().user("ana").orElseThrow().grants().feeds().tableIds())
+                .containsExactly(1);
+    }
+
     private void grant(Set<Integer> ids) {
         users.update(list -> list.with(
                 new User(new UUID(0, 1), "ana", "", "", new Grants(Selection.ofTables(ids), Selection.NONE))));
