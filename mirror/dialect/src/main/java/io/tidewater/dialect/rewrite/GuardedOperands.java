@@ -7,7 +7,6 @@ import io.tidewater.dialect.plan.Core;
 import io.tidewater.dialect.plan.Expr;
 import io.tidewater.dialect.plan.Plan;
 import io.tidewater.dialect.plan.PlanMapper;
-import io.tidewater.dialect.plan.Slot;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
@@ -18,7 +17,8 @@ import java.util.function.UnaryOperator;
 /**
  * The pass for conditions such as {@code code ~ '^[0-9]+$' AND code::int > 5} and {@code b > 0 AND a / b > 1}. DuckDB tests terms in any
  * order, also those of a subquery among its reader's, and a join computes its keys first. So the operand of a cast, a division or the like
- * is passed only where the earlier terms about its columns leave the row's fate open, and is null elsewhere.
+ * is passed only where the earlier terms about its columns leave the row's fate open, and is null elsewhere. So it is with
+ * {@code $1 = '' OR id = $1::int}, whose operand is computed before any row.
  */
 final class GuardedOperands extends PlanMapper {
     /** A guard is written once more for each operand. */
@@ -102,31 +102,45 @@ final class GuardedOperands extends PlanMapper {
     }
 
     private static Expr passed(Expr operand, List<Expr> earlier) {
-        List<Slot> columns = operand.slots();
         List<Expr> guards = earlier.stream()
-                .filter(guard -> Call.size(guard) <= MAX_GUARD_SIZE
-                        && guard.isRepeatable()
-                        && !guard.contains(GuardedOperands::needsGuard))
-                .filter(guard -> !guard.slots().isEmpty() && columns.containsAll(guard.slots()))
+                .filter(guard -> Call.size(guard) <= MAX_GUARD_SIZE && guard.isRepeatable() && canGuard(guard, operand))
                 .toList();
         return guards.isEmpty() ? operand : Core.when(Core.and(guards), operand, Expr.nothing(operand.type()));
+    }
+
+    private static boolean canGuard(Expr guard, Expr operand) {
+        if (operand.isKnownEarly()) {
+            return isOfParameters(guard)
+                    && guard.contains(part -> part instanceof Expr.Parameter && operand.contains(part::equals));
+        }
+        return !guard.slots().isEmpty()
+                && operand.slots().containsAll(guard.slots())
+                && !guard.contains(
+                        part -> operandOf(part).filter(it -> !it.isKnownEarly()).isPresent());
+    }
+
+    /** PostgreSQL may compute what the session decides while it plans, whatever stands before it. */
+    private static boolean isOfParameters(Expr value) {
+        return value.isKnownEarly()
+                && value.contains(Expr.Parameter.class::isInstance)
+                && !value.contains(Expr.Hosted.class::isInstance);
     }
 
     private static boolean needsGuard(Expr value) {
         return operandOf(value).isPresent();
     }
 
-    /** The argument for some of whose values a call fails, if that depends on the row alone. */
+    /** The argument for some of whose values a call fails, if that depends on the row or the parameters alone. */
     private static Optional<Expr> operandOf(Expr value) {
         if (!(value instanceof Call call)) {
             return Optional.empty();
         }
         String name = FunctionTable.nameOf(call.operation());
         return Optional.ofNullable(
-                        name.startsWith("#read_")
+                        name.startsWith("#read_") || name.equals("#label")
                                 ? call.argument(0)
                                 : PARTIAL.contains(name) ? call.children().getLast() : null)
-                .filter(operand -> !operand.isKnownEarly()
+                .filter(operand -> (!operand.isKnownEarly() || isOfParameters(operand))
                         && !Core.returnsSet(operand)
                         && !operand.contains(Aggregate.class::isInstance));
     }

@@ -1,10 +1,12 @@
 package io.tidewater.dialect.shape;
 
 import io.tidewater.dialect.plan.Call;
+import io.tidewater.dialect.plan.Core;
 import io.tidewater.dialect.plan.Expr;
 import io.tidewater.dialect.plan.Plan;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** Tells the queries that can fail here on a value which PostgreSQL never computes. The engine reorders conditions, and joins subqueries whole. */
 public final class AvoidableErrors {
@@ -15,12 +17,27 @@ public final class AvoidableErrors {
         query.walk(steps::add);
         return steps.stream().anyMatch(AvoidableErrors::hasSubquery)
                 || canFail(query.where())
+                || steps.stream().anyMatch(AvoidableErrors::hasEarlyTest)
                 || steps.stream().skip(1).anyMatch(step -> canFail(movable(step)));
     }
 
     private static boolean hasSubquery(Plan step) {
         return (step instanceof Plan.Join join && join.isLateral())
                 || step.expressions().stream().anyMatch(each -> each.contains(Expr.Subquery.class::isInstance));
+    }
+
+    /** Such a test can spare PostgreSQL a value that is computed here before any row. */
+    private static boolean hasEarlyTest(Plan step) {
+        Stream<Expr> conjuncts = switch (step) {
+            case Plan.Select select -> select.where().stream();
+            case Plan.Grouping grouping -> grouping.where().stream();
+            default -> Stream.empty();
+        };
+        Stream<Expr> terms = step.expressions().stream()
+                .flatMap(value -> value.parts().stream())
+                .filter(part -> part.isCallOf(Core.AND) || part.isCallOf(Core.OR))
+                .flatMap(junction -> junction.children().stream());
+        return Stream.concat(conjuncts, terms).anyMatch(Expr::isKnownEarly);
     }
 
     private static List<Expr> movable(Plan step) {

@@ -53,6 +53,9 @@ class SessionStepsTest {
     @ParameterizedTest
     @ValueSource(
             strings = {
+                "PREPARE p(text) AS SELECT n FROM numbers WHERE $1 = '' OR n = $1::int ORDER BY n | EXECUTE p('') | EXECUTE p('2') | EXECUTE p('x')",
+                "PREPARE p(text) AS SELECT n FROM numbers WHERE ($1 ~ '^[0-9]+$' AND n = $1::int) OR 'n' = $1 ORDER BY n | EXECUTE p('n') | EXECUTE p('3')",
+                "PREPARE p(int) AS SELECT count(*) FROM numbers WHERE $1 > 0 AND n > 4 / $1 | EXECUTE p(0) | EXECUTE p(2)",
                 "SELECT now() = statement_timestamp()",
                 "SET client_encoding = '''utf-8''' | SHOW client_encoding",
                 "BEGIN | SELECT now() < statement_timestamp()",
