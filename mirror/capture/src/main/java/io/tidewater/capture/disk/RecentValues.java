@@ -55,14 +55,13 @@ public final class RecentValues implements AutoCloseable {
         this.environment = environment;
         this.generationNanos = TimeUnit.NANOSECONDS.convert(purgeWithin) / (2 * GENERATIONS);
         this.folder = folder;
-        this.generationBytes = capacityBytes / GENERATIONS;
+        this.generationBytes = Math.max(1, capacityBytes / GENERATIONS);
         this.published = published;
     }
 
     public void put(byte[] key, byte[] value) {
-        if (generations.isEmpty()
-                || generations.getFirst().bytes >= generationBytes
-                || ageOf(generations.getFirst()) >= generationNanos) {
+        // Each generation takes memory. So while the oldest cannot go yet, the newest grows.
+        if (generations.isEmpty() || (generations.size() <= GENERATIONS && isDone(generations.getFirst()))) {
             sweepOnce();
             generations.addFirst(new Generation(
                     LocalStore.temporary(folder.resolve(Long.toString(created++))), environment.nanoTime()));
@@ -94,12 +93,25 @@ public final class RecentValues implements AutoCloseable {
         }
         sweepOnce();
         while (!generations.isEmpty()
-                && (generations.size() > GENERATIONS || ageOf(generations.getLast()) >= GENERATIONS * generationNanos)
+                && (sharesTaken() > GENERATIONS || ageOf(generations.getLast()) >= GENERATIONS * generationNanos)
                 && generations.getLast().lastPosition <= published.getAsLong()) {
             Generation oldest = generations.removeLast();
             completeAfter = oldest.lastPosition;
             oldest.store.close();
         }
+    }
+
+    private boolean isDone(Generation generation) {
+        return generation.bytes >= generationBytes || ageOf(generation) >= generationNanos;
+    }
+
+    /** A generation that has outgrown its share of the room counts for as many as it fills. */
+    private long sharesTaken() {
+        long shares = 0;
+        for (Generation generation : generations) {
+            shares += Math.max(1, generation.bytes / generationBytes);
+        }
+        return shares;
     }
 
     private long ageOf(Generation generation) {

@@ -35,4 +35,30 @@ class RecentValuesTest {
             assertThat(recent.completeAfter()).isEqualTo(2);
         }
     }
+
+    /** Each store has its own buffers in memory. */
+    @Test
+    void aLargeTransactionOpensFewStoresAndLeavesTheDiskOncePublished(@TempDir Path folder) {
+        var published = new AtomicLong();
+        try (var recent =
+                new RecentValues(new SeededEnvironment(1), folder, 4000, Duration.ofDays(30), published::get)) {
+            for (byte i = 0; i < 100; i++) {
+                recent.put(new byte[] {i}, new byte[300]);
+                recent.put(KEY, new byte[] {i});
+            }
+            recent.committed(1);
+            assertThat(folder.toFile().list()).hasSizeLessThanOrEqualTo(5);
+            assertThat(recent.get(KEY)).contains(new byte[] {99});
+            for (byte i = 0; i < 100; i++) {
+                assertThat(recent.get(new byte[] {i})).isPresent();
+            }
+
+            recent.put(KEY, KEY);
+            recent.committed(2);
+            published.set(2);
+            recent.committed(3);
+            assertThat(folder).isEmptyDirectory();
+            assertThat(recent.completeAfter()).isEqualTo(2);
+        }
+    }
 }
