@@ -377,6 +377,38 @@ class RecoveryTest extends OnEachVersion {
                 .isEqualTo(before);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aNewCopyCachesNoRowsOfATableUntilItIsUpdated(boolean isUpdated) throws Exception {
+        rig.sql("""
+                CREATE TABLE events (id int PRIMARY KEY, n int, body text, pad char(700) DEFAULT '');
+                ALTER TABLE events ALTER body SET STORAGE external, ALTER pad SET STORAGE plain;
+                INSERT INTO events SELECT g, 0, repeat(md5(g::text), 100) FROM generate_series(1, 600) g;
+                SELECT pg_stat_force_next_flush()""");
+        Eventually.until(
+                "the inserts are counted",
+                () -> rig.query("SELECT pg_stat_get_tuples_inserted('events'::regclass)")
+                        .equals(List.of("600")));
+        rig.start();
+        rig.stopCapture();
+        long history = rig.history();
+        rig.set("source.copy_rate", "1000");
+        CopyGate gate = rig.holdCopy("events", 30);
+        dropSlot();
+        rig.startCapture();
+        rig.awaitProblem("Copying public.events");
+        if (isUpdated) {
+            rig.sql("UPDATE events SET n = 1 WHERE id % 50 = 1; UPDATE events SET body = 'gone' WHERE id % 100 = 1");
+        }
+        gate.open();
+        Eventually.until("the new copy is published", () -> rig.history() != history);
+
+        rig.assertMirrored();
+        if (!isUpdated) {
+            assertThat(rig.captureDisk().resolve("recent-rows/0")).doesNotExist();
+        }
+    }
+
     private void dropSlot() {
         Eventually.until(
                 "the slot is free",

@@ -1,13 +1,18 @@
 package io.tidewater.capture.disk;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.primitives.Ints;
+import io.tidewater.testkit.KnownBug;
 import io.tidewater.testkit.SeededEnvironment;
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -59,6 +64,25 @@ class RecentValuesTest {
             recent.committed(3);
             assertThat(folder).isEmptyDirectory();
             assertThat(recent.completeAfter()).isEqualTo(2);
+        }
+    }
+
+    @Test
+    @KnownBug(
+            value = "A new copy of everything keeps all rows of updated tables on capture's disk",
+            failsWith = "bytes on disk")
+    void writesThatAwaitTheirCommitStayWithinTheRoom(@TempDir Path folder) throws IOException {
+        long room = 4 << 20;
+        try (var recent = new RecentValues(new SeededEnvironment(1), folder, room, Duration.ofDays(30), () -> 0)) {
+            for (int i = 0; i < 270; i++) { // More than the buffers hold.
+                recent.put(Ints.toByteArray(i), new byte[1 << 20]);
+            }
+            try (Stream<Path> stores = Files.list(folder)) {
+                long bytes = stores.flatMap(store -> Stream.of(requireNonNull(store.toFile().listFiles())))
+                        .mapToLong(File::length)
+                        .sum();
+                assertThat(bytes).as("bytes on disk").isLessThan(2 * room);
+            }
         }
     }
 }

@@ -79,12 +79,17 @@ public final class OmittedValues implements AutoCloseable {
         this.lookups = lookups;
     }
 
-    /** The tables that have large values and, if asked, are known to be updated. Tracking them at once saves a resume each. */
-    public static List<Long> likelyTables(SourceConnection link, boolean onlyUpdated) {
+    /**
+     * The tables that have large values and are updated. Tracking them at once saves a resume or a copy each.
+     *
+     * @param onlyKnown whether to leave out those whose statistics are too young to tell, having counted few of their rows
+     */
+    public static List<Long> likelyTables(SourceConnection link, boolean onlyKnown) {
         return link.query("""
                 SELECT DISTINCT coalesce(pg_partition_root(c.oid), c.oid)::bigint FROM pg_class c JOIN pg_class toast ON toast.oid = c.reltoastrelid
                 WHERE c.oid >= 16384 AND c.relreplident <> 'f' AND (toast.relpages > 0 OR pg_stat_get_tuples_inserted(toast.oid) > 0)
-                  AND (NOT ? OR pg_stat_get_tuples_updated(c.oid) > 0)""", row -> row.getLong(1), onlyUpdated);
+                  AND (pg_stat_get_tuples_updated(c.oid) > 0
+                    OR NOT ? AND pg_stat_get_tuples_inserted(c.oid) < greatest(c.reltuples / 2, 1))""", row -> row.getLong(1), onlyKnown);
     }
 
     public boolean tracks(MirroredTable table) {
