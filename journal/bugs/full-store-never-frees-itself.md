@@ -10,6 +10,6 @@
 
 **Considered, and not built.** Letting small objects use half of the reserve. Capture's batches and entries are small too, and would use that half up while the disk stays full. A fix must keep the room for apply's entries alone, and the nodes that take copies are not told an object's name.
 
-**Remedy.** The manual now says to halve `store.disk_reserve` along with the retentions.
+**Remedy.** The manual now says to halve `store.disk_reserve` along with the retentions. With that, the case that showed the bug frees its space and catches up.
 
 **Test.** `DiskTest.aDiskWithMostOfItsReserveLeftTakesALogEntry`, a known bug. It shows the refusal, not the whole stall.

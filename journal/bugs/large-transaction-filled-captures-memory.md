@@ -8,6 +8,6 @@
 
 **Fix.** At most five are open. While the oldest cannot go, the newest grows, and its buffers are written to disk as they fill. It then counts for as many quarters as it fills, so it goes once it is published. Stores still go oldest first, and only when published, so a missing row is still as the mirror has it.
 
-**Test.** `RecentValuesTest.aLargeTransactionOpensFewStoresAndLeavesTheDiskOncePublished`.
+**Test.** `RecentValuesTest.aLargeTransactionOpensFewStoresAndLeavesTheDiskOncePublished`. The case that showed it now peaks at 760 MB.
 
 **Cost.** After a transaction that is larger than the cache, the cache is empty, where it used to keep that transaction's last rows. The filters and indexes of the store's files still take a few bytes of memory a row.

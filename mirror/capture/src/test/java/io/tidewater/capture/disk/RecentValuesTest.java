@@ -78,7 +78,8 @@ class RecentValuesTest {
                 recent.put(Ints.toByteArray(i), new byte[1 << 20]);
             }
             try (Stream<Path> stores = Files.list(folder)) {
-                long bytes = stores.flatMap(store -> Stream.of(requireNonNull(store.toFile().listFiles())))
+                long bytes = stores.flatMap(
+                                store -> Stream.of(requireNonNull(store.toFile().listFiles())))
                         .mapToLong(File::length)
                         .sum();
                 assertThat(bytes).as("bytes on disk").isLessThan(2 * room);
