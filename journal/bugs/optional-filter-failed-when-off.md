@@ -8,8 +8,8 @@
 
 **Fix.** An earlier test of the same parameter guards it, as one of the same column does. After any other test that needs no row, the error is doubted.
 
-**Failed try.** Leaving out the guards that could fail themselves left out `$1 > 0` too, since a literal is read from text there.
+**Failed try.** Leaving out the guards that could fail themselves left out `$1 > 0` too, since a literal is read from text there. The first doubt was raised in the router, which such an error never reaches.
 
-**Test.** The `PREPARE p` cases of `SessionStepsTest`, which failed before.
+**Tests.** The `PREPARE p` cases of `SessionStepsTest`, and `CompanionTest.aFilterThatAnotherParameterTurnsOffDoesNotFail`. All failed before.
 
 **Cost.** None was measured.

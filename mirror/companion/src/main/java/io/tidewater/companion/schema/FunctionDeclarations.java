@@ -168,6 +168,10 @@ final class FunctionDeclarations {
                 .filter(declared -> "true".equals(declared.catalog().get("prosecdef")))
                 .isPresent()) {
             return Optional.of("it is SECURITY DEFINER, and the companion reads only as the user");
+        } else if (function.declaration()
+                .filter(FunctionDeclarations::returnsCursor)
+                .isPresent()) {
+            return Optional.of("it returns a cursor, which would end with the statement");
         } else if (function.sql().isEmpty()) {
             return function.obstacle();
         }
@@ -187,6 +191,13 @@ final class FunctionDeclarations {
                 .or(() -> Optional.of("something that it uses has just changed")
                         .filter(_ -> BoundNames.haveChanged(
                                 textOf(function).text(), all.inputs(function), body.calls(), all)));
+    }
+
+    private static boolean returnsCursor(SourceFunction.Declaration declared) {
+        return Stream.concat(
+                        Stream.of(declared.result()),
+                        declared.argumentsIn("obt").stream().map(SourceFunction.Argument::type))
+                .anyMatch(type -> type.name().equals("refcursor"));
     }
 
     private static FunctionText textOf(SourceFunction function) {

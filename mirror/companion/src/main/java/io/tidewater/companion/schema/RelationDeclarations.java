@@ -50,7 +50,7 @@ final class RelationDeclarations {
     private final Map<String, List<Relation.Excluded>> excluded = new HashMap<>();
     private final Set<String> xmlColumns = new HashSet<>();
     private final Map<String, PgException> unusableColumns = new TreeMap<>();
-    private boolean haveDomains;
+    private final Set<String> domainColumns = new HashSet<>();
 
     RelationDeclarations(Excerpt excerpt, boolean pushesConditions) {
         this.pushesConditions = pushesConditions;
@@ -71,7 +71,7 @@ final class RelationDeclarations {
 
     /** Such a column has the type under its domain here. */
     boolean haveDomains() {
-        return haveDomains;
+        return !domainColumns.isEmpty();
     }
 
     /** The refusal of a column that some text names, and whose type the companion lacks. It counts as text there. */
@@ -258,7 +258,7 @@ final class RelationDeclarations {
                 name.name(),
                 catalog().excludedColumns(table),
                 (some, more) -> Stream.concat(some.stream(), more.stream()).toList());
-        haveDomains |= table.columns().stream().anyMatch(Relation.Attribute::domain);
+        table.columns().stream().filter(Relation.Attribute::domain).forEach(column -> domainColumns.add(column.name()));
         List<Attribute> all = new ArrayList<>();
         table.columns()
                 .forEach(column -> all.add(new Attribute(
@@ -361,7 +361,7 @@ final class RelationDeclarations {
 
     /** Declines wherever the difference between such a view and the source's table might show. */
     void check(List<SqlText> texts) {
-        if (haveDomains && excerpt.hasWord("pg_typeof")) {
+        if (haveDomains() && excerpt.hasWord("pg_typeof")) {
             throw new Declined("pg_typeof may be asked about a domain");
         } else if (xmlColumns.stream().anyMatch(excerpt::hasWord)
                 && Stream.of("text", "varchar", "char", "character", "bpchar", "xmlserialize")
@@ -377,6 +377,11 @@ final class RelationDeclarations {
                     throw new Declined("ONLY leaves out the partitions of " + word);
                 } else if (unreadable.stream().anyMatch(name -> name.name().equals(word)) && text.mayBeType(index)) {
                     throw new Declined("it lacks the columns of " + word);
+                } else if (domainColumns.contains(word)
+                        && text.at(index + 1).isSymbol("%")
+                        && text.isKeyword(index + 2, "type")
+                        && new FunctionText(text, true).catchesErrors()) {
+                    throw new Declined("a handler may rely on the checks of the domain of " + word);
                 }
                 int alias = text.isKeyword(index + 1, "as") ? index + 2 : index + 1;
                 boolean renamesColumns = text.at(alias).isIdentifier()

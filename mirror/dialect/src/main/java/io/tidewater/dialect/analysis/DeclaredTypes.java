@@ -1,6 +1,7 @@
 package io.tidewater.dialect.analysis;
 
 import com.google.common.collect.Streams;
+import io.tidewater.dialect.FunctionCatalog;
 import io.tidewater.dialect.ResultColumn;
 import io.tidewater.dialect.function.Casts;
 import io.tidewater.dialect.function.Coercion;
@@ -11,6 +12,7 @@ import io.tidewater.dialect.type.SqlType;
 import io.tidewater.pgsql.PgException;
 import io.tidewater.pgsql.SqlState;
 import io.tidewater.pgsql.lexer.TypeName;
+import io.tidewater.table.schema.SourceDomain;
 import io.tidewater.table.schema.SourceFunction;
 import io.tidewater.table.schema.SourceView;
 import java.util.List;
@@ -78,15 +80,21 @@ record DeclaredTypes(Analysis analysis) {
 
     /** The same for a column of the result. */
     Expr checkedResult(Invocation call, int place, Expr value) {
-        return checked(
-                call.function(),
-                value,
-                declared -> call.returnsRows()
-                        ? declared.argumentsIn("obt").stream()
-                                .skip(place)
-                                .findFirst()
-                                .map(SourceFunction.Argument::type)
-                        : Optional.of(declared.result()));
+        Function<SourceFunction.Declaration, Optional<SourceFunction.Declared>> type = declared -> call.returnsRows()
+                ? declared.argumentsIn("obt").stream().skip(place).findFirst().map(SourceFunction.Argument::type)
+                : Optional.of(declared.result());
+        // The value would lack a domain's own collation.
+        call.function()
+                .declaration()
+                .flatMap(type)
+                .filter(declared -> declared.builtInOid() == 0 && value.type().isCollatable())
+                .map(declared -> TypeName.parse(declared.name()))
+                .flatMap(name -> analysis.catalog.domain(String.valueOf(name.schema()), name.name()))
+                .flatMap(SourceDomain::obstacle)
+                .ifPresent(reason -> {
+                    throw FunctionCatalog.refusal(call.function(), "its result is of a domain, and " + reason);
+                });
+        return checked(call.function(), value, type);
     }
 
     private Expr checked(

@@ -17,7 +17,6 @@ public final class AvoidableErrors {
         query.walk(steps::add);
         return steps.stream().anyMatch(AvoidableErrors::hasSubquery)
                 || canFail(query.where())
-                || steps.stream().anyMatch(AvoidableErrors::hasEarlyTest)
                 || steps.stream().skip(1).anyMatch(step -> canFail(movable(step)));
     }
 
@@ -26,7 +25,13 @@ public final class AvoidableErrors {
                 || step.expressions().stream().anyMatch(each -> each.contains(Expr.Subquery.class::isInstance));
     }
 
-    /** Such a test can spare PostgreSQL a value that is computed here before any row. */
+    /** The same for the values that are computed before any row. A test that needs no row either can spare PostgreSQL those. */
+    public static boolean canAriseEarlyIn(Plan.Select query) {
+        List<Plan> steps = new ArrayList<>();
+        query.walk(steps::add);
+        return steps.stream().anyMatch(AvoidableErrors::hasEarlyTest);
+    }
+
     private static boolean hasEarlyTest(Plan step) {
         Stream<Expr> conjuncts = switch (step) {
             case Plan.Select select -> select.where().stream();

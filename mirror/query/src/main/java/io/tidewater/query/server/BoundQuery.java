@@ -8,6 +8,7 @@ import io.tidewater.dialect.ScanPlan;
 import io.tidewater.engine.Job;
 import io.tidewater.engine.RunningQuery;
 import io.tidewater.engine.spread.GatheredRows;
+import io.tidewater.pgsql.PgException;
 import io.tidewater.query.system.Mirrored;
 import io.tidewater.query.system.SystemRows;
 import io.tidewater.query.system.SystemScans;
@@ -88,7 +89,11 @@ final class BoundQuery {
         this.scope = scope;
         this.running = running;
         this.execution = execution;
-        binding = plan.translation().bind(execution);
+        try {
+            binding = plan.translation().bind(execution);
+        } catch (PgException e) {
+            throw DataErrors.judgedEarly(e, plan);
+        }
         requests = gathered.isEmpty() ? plan.requests(binding) : plan.requests(narrowedByParts());
     }
 

@@ -1,8 +1,10 @@
 package io.tidewater.query.server;
 
+import io.tidewater.dialect.plan.Plan;
 import io.tidewater.dialect.shape.AvoidableErrors;
 import io.tidewater.pgsql.PgException;
 import io.tidewater.pgsql.SqlState;
+import java.util.function.Predicate;
 
 /** Errors over the values of rows, which another plan may never meet. */
 final class DataErrors {
@@ -22,7 +24,16 @@ final class DataErrors {
 
     /** The error, which {@linkplain #isDoubted is doubted} if PostgreSQL might answer in its place. */
     static PgException judged(PgException error, QueryPlan plan) {
-        return include(error) && AvoidableErrors.canAriseIn(plan.translation().plan())
+        return judged(error, plan, AvoidableErrors::canAriseIn);
+    }
+
+    /** The same for one that came before any row was read. */
+    static PgException judgedEarly(PgException error, QueryPlan plan) {
+        return judged(error, plan, AvoidableErrors::canAriseEarlyIn);
+    }
+
+    private static PgException judged(PgException error, QueryPlan plan, Predicate<Plan.Select> isAvoidable) {
+        return include(error) && isAvoidable.test(plan.translation().plan())
                 ? error.withCause(new Doubt(error))
                 : error;
     }

@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.common.base.Splitter;
 import io.tidewater.testkit.Eventually;
 import io.tidewater.testkit.Programs;
+import io.tidewater.testkit.ResultRows;
 import io.tidewater.testkit.Slow;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
@@ -98,6 +99,17 @@ class CompanionTest {
             assertThat(rows(connection, "EXPLAIN (ANALYZE, FORMAT json) " + RARE)
                             .getFirst())
                     .contains("Route: companion", "Actual Rows");
+        }
+    }
+
+    @Test
+    void aFilterThatAnotherParameterTurnsOffDoesNotFail() throws SQLException {
+        try (Connection connection = server.connect();
+                var statement =
+                        connection.prepareStatement("SELECT count(*) FROM numbers WHERE ? = '' OR n = ?::int")) {
+            statement.setString(1, "");
+            statement.setString(2, "");
+            assertThat(ResultRows.of(statement.executeQuery())).containsExactly("100000");
         }
     }
 

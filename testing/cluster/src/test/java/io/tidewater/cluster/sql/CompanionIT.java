@@ -274,6 +274,24 @@ class CompanionIT {
         }
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            SELECT open_report()                  | cursor
+            SELECT is_weight(-1)                  | domain
+            SELECT n FROM surnames() n ORDER BY n | collation
+            """)
+    void aFunctionThatWouldDifferIsRefused(String query, String reason) throws SQLException {
+        try (Connection live = cluster.mirror("live")) {
+            assertFails(live, query, "0A000", reason);
+        }
+    }
+
+    @Test
+    @KnownBug(value = "A column has only the type under its domain in the companion", failsWith = "as_weight")
+    void aVariableOfAColumnsTypeHasItsDomainsChecks() throws SQLException {
+        compare("SELECT as_weight(-1)", TestPostgres.USER, cluster.addresses().mirrorJdbcUrl("live", 0), "");
+    }
+
     @Test
     void theRowOfAClosedTableIsNotTakenForEmpty() throws SQLException {
         try (Connection tenant = DriverManager.getConnection(tenantUrl)) {

@@ -111,3 +111,7 @@ CREATE TABLE legs (a int, b int) PARTITION BY LIST (a); CREATE TABLE legs_all (b
 CREATE ROLE club; CREATE ROLE sponsor; GRANT club TO sponsor WITH ADMIN true; GRANT club TO pool; GRANT club TO pool GRANTED BY sponsor;
 CREATE TABLE twice_granted AS SELECT generate_series(1, 3) AS id; GRANT SELECT ON twice_granted TO pool; ALTER TABLE twice_granted ENABLE ROW LEVEL SECURITY;
 CREATE POLICY counted ON twice_granted USING (id = (SELECT count(*) FROM pg_auth_members m JOIN pg_roles r ON r.oid = m.roleid WHERE r.rolname = 'club'));
+CREATE FUNCTION open_report() RETURNS refcursor LANGUAGE plpgsql AS $$ DECLARE c refcursor; BEGIN OPEN c FOR SELECT 1; RETURN c; END $$;
+CREATE DOMAIN weight AS int CHECK (VALUE > 0); CREATE TABLE parcels (kg weight); CREATE FUNCTION is_weight(n int) RETURNS bool LANGUAGE plpgsql AS $$ DECLARE v parcels.kg%TYPE; BEGIN v = n; RETURN true; EXCEPTION WHEN check_violation THEN RETURN false; END $$;
+CREATE FUNCTION as_weight(n int) RETURNS int LANGUAGE plpgsql AS $$ DECLARE v parcels.kg%TYPE = n; BEGIN RETURN v; END $$;
+CREATE DOMAIN surname AS text COLLATE "en-x-icu"; CREATE FUNCTION surnames() RETURNS SETOF surname LANGUAGE sql STABLE AS $$ SELECT unnest('{ann,Bob}'::text[]) $$;
