@@ -6,4 +6,6 @@
 
 **Cause.** The companion reads a view as a table, whose columns the mirror computes.
 
-**No fix was tried,** and it has no test. Declaring the view itself there would need the user to read its tables.
+**No fix was tried.** Declaring the view itself there would need the user to read its tables.
+
+**Test.** `CompanionIT.aCaseGuardsAViewsColumn` is marked as expected to fail.

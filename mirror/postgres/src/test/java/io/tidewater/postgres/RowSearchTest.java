@@ -133,7 +133,8 @@ class RowSearchTest extends OnEachVersion {
                         .filter(position -> position > from && position <= to)
                         .distinct())
                 .as("the commits that ended a batch")
-                .hasSizeLessThan(SMALL_TABLES - 1);
+                .hasSizeLessThan(SMALL_TABLES - 1)
+                .isNotEmpty();
     }
 
     /** From now on, each write to the metalog takes a quarter of the time that the stream may lose. */

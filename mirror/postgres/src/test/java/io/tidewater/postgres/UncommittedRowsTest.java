@@ -32,6 +32,7 @@ class UncommittedRowsTest extends OnEachVersion {
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
             SELECT                     | COMMIT
+            SELECT                     | ROLLBACK; INSERT INTO bag SELECT generate_series(3001, 6000)
             INSERT INTO bag VALUES (0) | COMMIT
             INSERT INTO bag VALUES (0) | ROLLBACK; INSERT INTO bag SELECT generate_series(3001, 6000)
             """)

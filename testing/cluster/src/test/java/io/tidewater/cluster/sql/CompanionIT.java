@@ -293,6 +293,22 @@ class CompanionIT {
     }
 
     @Test
+    @KnownBug(value = "The mirror computes a view's columns for each row that it sends", failsWith = "THEN grade")
+    void aCaseGuardsAViewsColumn() throws SQLException {
+        compare(
+                "SELECT max(CASE WHEN place < 0 THEN grade END), hashtext('') FROM graded_drifts",
+                TestPostgres.USER,
+                cluster.addresses().mirrorJdbcUrl("live", 0),
+                "");
+    }
+
+    @Test
+    @KnownBug(value = "The companion asks for the schema of a name that is already bound", failsWith = "after_one")
+    void aBoundCallNeedsNoRightOnItsSchema() throws SQLException {
+        compare("SELECT after_one()", "pool", tenantUrl, "");
+    }
+
+    @Test
     void theRowOfAClosedTableIsNotTakenForEmpty() throws SQLException {
         try (Connection tenant = DriverManager.getConnection(tenantUrl)) {
             assertFails(tenant, "SELECT first_of_staff()", "0A000", "staff");

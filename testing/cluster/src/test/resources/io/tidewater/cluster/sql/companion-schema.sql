@@ -115,3 +115,5 @@ CREATE FUNCTION open_report() RETURNS refcursor LANGUAGE plpgsql AS $$ DECLARE c
 CREATE DOMAIN weight AS int CHECK (VALUE > 0); CREATE TABLE parcels (kg weight); CREATE FUNCTION is_weight(n int) RETURNS bool LANGUAGE plpgsql AS $$ DECLARE v parcels.kg%TYPE; BEGIN v = n; RETURN true; EXCEPTION WHEN check_violation THEN RETURN false; END $$;
 CREATE FUNCTION as_weight(n int) RETURNS int LANGUAGE plpgsql AS $$ DECLARE v parcels.kg%TYPE = n; BEGIN RETURN v; END $$;
 CREATE DOMAIN surname AS text COLLATE "en-x-icu"; CREATE FUNCTION surnames() RETURNS SETOF surname LANGUAGE sql STABLE AS $$ SELECT unnest('{ann,Bob}'::text[]) $$;
+CREATE SCHEMA backroom; CREATE FUNCTION backroom.next(n int) RETURNS int RETURN n + 1; CREATE FUNCTION next_of(n int) RETURNS int RETURN backroom.next(n);
+CREATE FUNCTION after_one() RETURNS int LANGUAGE plpgsql AS $$ BEGIN RETURN next_of(1); END $$;
