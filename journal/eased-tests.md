@@ -27,12 +27,7 @@ A model that wrote none of these changes judged each one, by its history and by 
 | The demo's load in `ArchiveIT` tries again. | The test was not changed, and a client must expect a change of leader. Why the leader changed with no fault is still unknown. |
 | The simulation shortens the store's delay for one kind of host. | That host has neither threads nor a cache of keys, so it sends one by one what a node sends together. Hosts with threads keep the delay. This was judged by reading. |
 
-Two tests of open bugs became looser with their fixes. Neither had ever passed, and a reader who did not write them confirmed that they are looser.
-
-| change | why |
-|---|---|
-| `RowSearchTest` allows nine resumes for 30 tables without a key, and asked for under two for two tables. | The promise is about time. Holding the second table at once closed tables in plain use. |
-| `RestoredBucketIT`'s known bug of `min_position` may now pass. | It shows only if the restore takes under 30 s. `LogAddressTest` tests the rest. |
+One test of an open bug became looser with its fix, as a reader who did not write it confirmed. `RowSearchTest` allows nine resumes for 30 tables without a key, and had asked in vain for under two for two tables. The promise is about time, and holding the second table at once closed tables in plain use.
 
 Most cluster tests still use the quick compiler, and most tests of `postgres` a long `source.max_table_wait`. `FuzzIT` passed once under the optimizing compiler, but took twice as long on a busier machine, so that was not kept.
 

@@ -82,12 +82,4 @@ final class ProvenAges {
                 .findFirst()
                 .map(proof -> proof.asOf.until(now));
     }
-
-    /** How long ago at most the source last answered capture, however far behind the mirror is. */
-    synchronized Optional<Duration> sinceContact(LogSlot confirmedSlot, Moment now) {
-        return proofs.reversed().stream()
-                .filter(proof -> proof.claim.slot().isAtOrBefore(confirmedSlot))
-                .findFirst()
-                .map(proof -> proof.asOf.until(now));
-    }
 }

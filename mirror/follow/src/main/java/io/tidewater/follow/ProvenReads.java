@@ -9,7 +9,6 @@ import io.tidewater.scan.ReadException;
 import io.tidewater.scan.ReadException.Reason;
 import io.tidewater.scan.snapshot.MirrorSnapshot;
 import io.tidewater.scan.snapshot.Snapshot;
-import io.tidewater.table.schema.Attributes;
 import io.tidewater.table.schema.LostLog;
 import io.tidewater.table.schema.SkippedPositions;
 import io.tidewater.table.schema.Superseded;
@@ -32,9 +31,6 @@ final class ProvenReads {
 
     /** How long a read that may do without the store waits for it. */
     static final Duration LIMIT_WHEN_CUT_OFF = Duration.ofSeconds(1);
-
-    /** If capture has not heard from PostgreSQL for longer when a log address is named, the server may be a restored one. */
-    private static final Duration LONGEST_SILENCE = Duration.ofSeconds(30);
 
     private static final Duration POLL = Duration.ofMillis(20);
 
@@ -155,29 +151,22 @@ final class ProvenReads {
     boolean hasReached(MirrorSnapshot snapshot, ReadOptions options) {
         return snapshot.position().isAtOrAfter(options.minPosition())
                 && options.ownWrite().stream()
-                        .allMatch(write -> (write.isSurelyIn(snapshot) && isOfItsHistory(write, snapshot, options))
+                        .allMatch(write -> (write.isSurelyIn(snapshot) && isOfItsHistory(write, snapshot))
                                 || (snapshot.position().value() >= write.position()
                                         && isProvenFresh(
                                                 snapshot,
                                                 Duration.ofNanos(environment.nanoTime() - write.namedNanos()))));
     }
 
-    /** A restored PostgreSQL gives out log addresses again, and only capture can tell. A shifted position has been through capture. */
-    private boolean isOfItsHistory(ReadOptions.OwnWrite write, MirrorSnapshot snapshot, ReadOptions options) {
-        if (!mirrorsPostgres || write.position() >= SkippedPositions.LEAST_SHIFT) {
-            return true;
-        }
-        Timeline timeline = follower.timeline().orElse(null);
-        if (timeline == null) {
-            return false;
-        }
-        Attributes newest = timeline.history().newestDatabase();
-        // A node that has just started has only the clocks to go by.
-        Duration silence = timeline.sinceContact().orElseGet(() -> staleness(timeline.snapshot(Database.LIVE)));
-        Duration allowed = LONGEST_SILENCE.plusNanos(environment.nanoTime() - write.namedNanos());
-        return Superseded.of(newest).isEmpty()
-                && !LostLog.liesBetween(snapshot.database(), newest)
-                && (silence.compareTo(allowed) <= 0 || (options.whenCutOff() && !hearsStore(Database.LIVE)));
+    /** A restored PostgreSQL gives out log addresses again. A shifted position has been through capture. */
+    private boolean isOfItsHistory(ReadOptions.OwnWrite write, MirrorSnapshot snapshot) {
+        return !mirrorsPostgres
+                || write.position() >= SkippedPositions.LEAST_SHIFT
+                || follower.timeline()
+                        .map(timeline -> timeline.history().newestDatabase())
+                        .filter(newest ->
+                                Superseded.of(newest).isEmpty() && !LostLog.liesBetween(snapshot.database(), newest))
+                        .isPresent();
     }
 
     /** From now on, a number that a session waits for may be a place in PostgreSQL's log. */

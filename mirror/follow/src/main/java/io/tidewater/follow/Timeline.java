@@ -173,11 +173,6 @@ final class Timeline {
                 Moment.now(environment));
     }
 
-    /** See {@link ProvenAges#sinceContact}. */
-    Optional<Duration> sinceContact() {
-        return ages.sinceContact(metalog.confirmedSlot(), Moment.now(environment));
-    }
-
     /** Completes when either log next moves. */
     CompletableFuture<Void> nextEntry() {
         return nextEntry;

@@ -8,9 +8,7 @@ import io.tidewater.scan.Cancellation;
 import io.tidewater.table.metalog.Commit;
 import io.tidewater.table.schema.Attributes;
 import io.tidewater.table.schema.LostLog;
-import io.tidewater.table.schema.SkippedPositions;
 import io.tidewater.table.schema.Superseded;
-import io.tidewater.testkit.FaultyStore;
 import io.tidewater.testkit.SeededEnvironment;
 import java.time.Duration;
 import java.util.List;
@@ -18,8 +16,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CancellationException;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** A writer names a place in PostgreSQL's log that the mirror has passed. It may be one of a restored server. */
 class LogAddressTest {
@@ -28,91 +24,39 @@ class LogAddressTest {
 
     private final SeededEnvironment environment = new SeededEnvironment(1);
     private final WrittenMirror written = new WrittenMirror(environment);
-    private final FaultyStore store = new FaultyStore(written.store);
     private final MirrorFollower node = new MirrorFollower(
-            environment, store, written.id, FollowerOptions.inMemory(1 << 20, Duration.ofMinutes(15)));
+            environment, written.store, written.id, FollowerOptions.inMemory(1 << 20, Duration.ofMinutes(15)));
 
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void itWaitsIfCaptureHadLongBeenSilent(boolean nodeHasProofs) {
-        start(POSTGRES);
-        if (nodeHasProofs) {
-            written.sourceClockError = Duration.ofHours(1);
-            heartbeats();
-        }
-        environment.sleep(Duration.ofSeconds(20));
-        var early = named(1);
-        assertThat(isAnswered(Database.LIVE, early, false)).isTrue();
-
+    @Test
+    void anOutageStopsNoRead() {
+        start();
         environment.sleep(OUTAGE);
-        var late = named(1);
+
         for (Database database : Database.values()) {
-            assertThat(isAnswered(database, late, false)).isFalse();
-            node.step();
-            assertThat(isAnswered(database, late, true)).isFalse();
-            assertThat(isAnswered(database, early, false)).isTrue();
+            assertThat(isAnswered(database, named(1))).isTrue();
         }
-
-        written.backlog = 1000;
-        heartbeats();
-        assertThat(isAnswered(Database.LIVE, late, false))
-                .as("with capture back, though behind")
-                .isTrue();
-    }
-
-    @Test
-    void butNotWithTheBuiltInSource() {
-        start("");
-        environment.sleep(OUTAGE);
-
-        assertThat(isAnswered(Database.LIVE, named(1), false)).isTrue();
-    }
-
-    @Test
-    void norForAShiftedPosition() {
-        start(POSTGRES);
-        written.skip(SkippedPositions.LEAST_SHIFT);
-        written.describe(Attributes.NONE);
-        heartbeats();
-        environment.sleep(OUTAGE);
-
-        assertThat(isAnswered(Database.LIVE, named(written.position()), false)).isTrue();
-    }
-
-    @Test
-    void norIfTheSessionDoesWithoutTheStore() {
-        start(POSTGRES);
-        store.follow((_, _) -> FaultyStore.Fault.REFUSED);
-        environment.sleep(OUTAGE);
-
-        assertThat(isAnswered(Database.LIVE, named(1), true)).isTrue();
     }
 
     @Test
     void appliedWaitsUntilItHasTheNewCopy() {
-        start(POSTGRES);
+        start();
         written.describe(Superseded.HISTORY.announcement());
         written.backlog = 1000;
         heartbeats();
-        assertThat(isAnswered(Database.APPLIED, named(1), false))
-                .as("during the copy")
-                .isFalse();
+        assertThat(isAnswered(Database.APPLIED, named(1))).as("during the copy").isFalse();
 
         written.describe(Attributes.NONE.withTopic(LostLog.TOPIC, LostLog.mark(7, Commit.NONE)));
         heartbeats();
-        assertThat(isAnswered(Database.LIVE, named(1), false)).isTrue();
-        assertThat(isAnswered(Database.APPLIED, named(1), false))
-                .as("after the copy")
-                .isFalse();
+        assertThat(isAnswered(Database.LIVE, named(1))).isTrue();
+        assertThat(isAnswered(Database.APPLIED, named(1))).as("after the copy").isFalse();
 
         written.compact();
         written.apply();
-        assertThat(isAnswered(Database.APPLIED, named(1), false)).isTrue();
+        assertThat(isAnswered(Database.APPLIED, named(1))).isTrue();
     }
 
-    private void start(String sourceUrl) {
-        node.startFrom(
-                Position.ZERO, Position.ZERO, ClusterConfig.generate(List.of(), Map.of("source.url", sourceUrl)));
+    private void start() {
+        node.startFrom(Position.ZERO, Position.ZERO, ClusterConfig.generate(List.of(), Map.of("source.url", POSTGRES)));
         written.describe(Attributes.NONE);
         heartbeats();
         written.compact();
@@ -130,7 +74,7 @@ class LogAddressTest {
         return new ReadOptions.OwnWrite(position, environment.nanoTime());
     }
 
-    private boolean isAnswered(Database database, ReadOptions.OwnWrite write, boolean whenCutOff) {
+    private boolean isAnswered(Database database, ReadOptions.OwnWrite write) {
         long start = environment.nanoTime();
         Cancellation timeout = () -> {
             if (environment.nanoTime() - start > Duration.ofSeconds(3).toNanos()) {
@@ -140,8 +84,7 @@ class LogAddressTest {
         try {
             return node.begin(
                             database,
-                            new ReadOptions(
-                                    new Position(write.position()), null, whenCutOff, timeout, Optional.of(write)))
+                            new ReadOptions(new Position(write.position()), null, false, timeout, Optional.of(write)))
                     .confirm();
         } catch (CancellationException _) {
             return false;

@@ -105,10 +105,7 @@ class RestoredBucketIT {
     /** Then the database goes back too, on a host that capture has yet to be given. */
     @Test
     @Order(4)
-    @KnownBug(
-            value = "For 30 s, a restored server's log addresses count as reached",
-            failsWith = "the read of its own write",
-            intermittent = true)
+    @KnownBug(value = "A restored server's log addresses count as reached", failsWith = "the read of its own write")
     void aWriterWaitsUntilCaptureReachesARestoredDatabase() throws Exception {
         try (TestPostgres restored = postgres.baseBackup()) {
             try (Connection source = cluster.source()) {
