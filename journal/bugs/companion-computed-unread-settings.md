@@ -6,10 +6,12 @@
 
 **Cause.** `current_setting` is immutable in the companion, so that it can narrow a scan. The planner then computes it, and its cast, in every branch.
 
-**Fix.** A setting is a constant only while it has a value, and never beneath a handler. The exception is a query's plain condition, which the source's planner computes too.
+**Fix.** A setting is a constant only while it has a value or is read with `missing_ok`, and never beneath a handler. The exception is a query's plain condition, which the source's planner computes too.
 
 **Tests.** The lines of `companion-scripts.sql` on `app.rate`, which failed before. `CompanionTest.aSettingNarrowsTheScan` guards what must stay.
 
-**Cost.** An empty setting narrows no scan. Beneath a handler, neither does one that another function returns. Neither was timed.
+**Failed try.** At first no empty setting was a constant. A new tester (a model) showed that the usual `nullif(current_setting(…, true), '')` then read whole tables on pooled connections.
 
-**Left.** Outside any handler, a value that its cast refuses still fails in a branch that no row takes.
+**Cost.** An empty setting without `missing_ok` narrows no scan. Beneath a handler, neither does one that another function returns. Neither was timed.
+
+**Left.** Outside any handler, a value that its cast refuses, or an empty one under `missing_ok`, still fails in a branch that no row takes.

@@ -88,7 +88,7 @@ record FunctionText(SqlText text, boolean procedural) {
 
     String forCompanion() {
         return SqlText.of(text.replacing(index -> isComparedSetting(index)
-                        ? Optional.of(ObjectName.OWN_SCHEMA + ".compared_setting")
+                        ? Optional.of("\"compared setting\"")
                         : procedural ? guarded(index) : Optional.empty()))
                 .forCompanion();
     }
@@ -97,7 +97,7 @@ record FunctionText(SqlText text, boolean procedural) {
     private boolean isComparedSetting(int call) {
         if (!text.isKeyword(call, "current_setting")
                 || !text.isCall(call)
-                || text.qualifier(call).isPresent()) {
+                || !text.qualifier(call).orElse("pg_catalog").equals("pg_catalog")) {
             return false;
         }
         int depth = 0;
@@ -106,7 +106,7 @@ record FunctionText(SqlText text, boolean procedural) {
                 depth++;
             } else if (depth > 0) {
                 depth -= text.at(index).isSymbol("(") ? 1 : 0;
-            } else if (text.isKeyword(index, "where", "on", "select", "case", "coalesce", "or", "then", "loop")) {
+            } else if (text.isKeyword(index, "where", "on", "select", "case", "or", "then", "loop")) {
                 return text.isKeyword(index, "where", "on");
             }
         }

@@ -3,8 +3,10 @@ package io.tidewater.companion.schema;
 import static io.tidewater.pgsql.lexer.Quoting.identifier;
 
 import com.google.common.base.Strings;
+import io.tidewater.dialect.type.SqlTypes;
 import io.tidewater.pgsql.lexer.Lexer;
 import io.tidewater.pgsql.lexer.Token;
+import io.tidewater.pgsql.lexer.TypeName;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
@@ -52,16 +54,21 @@ public record SqlText(String sql, List<Token> tokens) {
                 : Optional.empty();
     }
 
-    /** Whether a name stands where a cast, a literal or a variable of PL/pgSQL has its type. */
+    /** Whether a name stands where a cast or a variable of PL/pgSQL has its type. */
     boolean mayBeType(int index) {
         int start = qualifier(index).isPresent() ? index - 2 : index;
         Token next = at(index + 1);
         return at(start - 1).isSymbol("::")
                 || next.isSymbol("%")
-                || next.kind() == Token.Kind.STRING
                 || (isKeyword(start - 1, "as")
                         && (next.isSymbol(")") || next.isSymbol("[") || isKeyword(index + 1, "array")))
-                || followsVariable(start);
+                || (followsVariable(start) && (start < index || !isBuiltIn(index)));
+    }
+
+    private boolean isBuiltIn(int type) {
+        return isKeyword(type, "record", "refcursor", "cursor", "alias", "constant")
+                || SqlTypes.find(new TypeName(null, at(type).text(), List.of(), List.of(), false))
+                        .isPresent();
     }
 
     private boolean followsVariable(int index) {

@@ -88,8 +88,12 @@ BEGIN
   RETURN "tidewater companion".constant_setting(name, missing_ok);
 END $$;
 
-CREATE FUNCTION has_value (name text, missing_ok boolean) RETURNS boolean IMMUTABLE SECURITY DEFINER RETURN coalesce(
+-- Whether it has a value, or its reader is ready for none.
+CREATE FUNCTION is_expected (name text, missing_ok boolean) RETURNS boolean IMMUTABLE SECURITY DEFINER RETURN coalesce(
   (pg_own_setting ('mirror.settings')::jsonb ->> lower(name COLLATE "C")) <> '',
+  false
+)
+OR (
   missing_ok
   AND strpos(name COLLATE "C", '.') > 0
   AND NOT pg_own_setting ('mirror.refused')::jsonb ? lower(name COLLATE "C")
@@ -98,15 +102,15 @@ CREATE FUNCTION has_value (name text, missing_ok boolean) RETURNS boolean IMMUTA
 CREATE FUNCTION catches () RETURNS boolean IMMUTABLE SECURITY DEFINER RETURN coalesce(pg_own_setting ('mirror.catches', true) = 'on', false);
 
 -- Only a constant narrows a scan, but the planner computes constants even in branches that no row takes, where the source would not.
--- So a setting is none while it has no value, nor where a handler could take that error for its own.
-CREATE FUNCTION compared_setting (name text, missing_ok boolean DEFAULT false) RETURNS text STABLE RETURN CASE
-  WHEN has_value (name, missing_ok) THEN constant_setting (name, missing_ok)
+-- So a setting is none while it lacks an expected value, nor where a handler could take that error for its own.
+CREATE FUNCTION pg_catalog."compared setting" (name text, missing_ok boolean DEFAULT false) RETURNS text STABLE RETURN CASE
+  WHEN is_expected (name, missing_ok) THEN constant_setting (name, missing_ok)
   ELSE stable_setting (name, missing_ok)
 END;
 
 CREATE FUNCTION pg_catalog.current_setting (name text, missing_ok boolean DEFAULT false) RETURNS text STABLE RETURN CASE
   WHEN catches () THEN stable_setting (name, missing_ok)
-  ELSE compared_setting (name, missing_ok)
+  ELSE "compared setting" (name, missing_ok)
 END;
 
 DO $$

@@ -66,6 +66,13 @@ final class ExpressionAnalyzer {
         this.groupKeys = groupKeys;
     }
 
+    /** One that takes these keys in place of what it has analyzed. */
+    ExpressionAnalyzer withKeys(Function<Node, Optional<Expr>> keys) {
+        var keyed = new ExpressionAnalyzer(analysis, scope, keys);
+        keyed.subqueryNames.putAll(subqueryNames);
+        return keyed;
+    }
+
     /** One for a clause whose calls of volatile aggregates are those of the select list. */
     ExpressionAnalyzer again() {
         return new ExpressionAnalyzer(analysis, scope, groupKeys);

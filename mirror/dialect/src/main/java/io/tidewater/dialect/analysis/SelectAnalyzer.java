@@ -107,7 +107,7 @@ final class SelectAnalyzer {
         if (!computed.isEmpty()) {
             from = computed.beside(from, where);
             where = List.of();
-            expressions = new ExpressionAnalyzer(analysis, scope, computed::find);
+            expressions = expressions.withKeys(computed::find);
             list(select, expressions);
         }
         Expr having = select.having() == null
@@ -117,6 +117,12 @@ final class SelectAnalyzer {
         sortBy(expressions.again());
         distinctOn = distinctOn(select, expressions);
         checkDistinctOn();
+        if (sets.size() > 1
+                && !subqueryKeys.isEmpty()
+                && Stream.concat(needed(), Stream.of(having)).anyMatch(this::isSubqueryKey)) {
+            // If it repeats a key, it must be null wherever a set lacks that.
+            throw PgException.unsupported("a subquery beside grouping sets whose key holds one");
+        }
 
         if (!sets.isEmpty()
                 || select.having() != null
@@ -278,9 +284,6 @@ final class SelectAnalyzer {
                             Expr key = place.map(index -> columns.get(index).value())
                                     .orElseGet(() -> key(expressions, node));
                             ExpressionAnalyzer.refuseAggregates(key, "GROUP BY");
-                            if (isSubqueryKey(key)) {
-                                subqueryKeys.putIfAbsent(node, key);
-                            }
                             if (select.groupingSets().size() > 1
                                     && place.filter(index -> repeatsColumn(index, computed))
                                             .isPresent()) {
@@ -290,6 +293,9 @@ final class SelectAnalyzer {
                                     && !Collections.disjoint(Plan.slotsReadBy(List.of(key)), lifted.keySet())) {
                                 throw new PgException(
                                         SqlState.GROUPING_ERROR, "aggregate functions are not allowed in GROUP BY");
+                            }
+                            if (isSubqueryKey(key)) {
+                                subqueryKeys.putIfAbsent(node, key);
                             }
                             Node source = place.isPresent() ? written.get(place.get()) : node;
                             return source == null

@@ -116,11 +116,11 @@ class CompanionTest {
     @Test
     void aSettingNarrowsTheScan() throws SQLException {
         try (Connection connection = server.connect()) {
-            rows(connection, "SET app.n = 7");
+            rows(connection, "SET app.n = 7; SET app.empty = ''");
             assertThat(
                             rows(
                                     connection,
-                                    "EXPLAIN SELECT hashint8(n) FROM numbers WHERE n = coalesce(current_setting('app.none', true), current_setting('app.n'))::int"))
+                                    "EXPLAIN SELECT hashint8(n) FROM numbers WHERE n = coalesce(current_setting('app.none', true), nullif(current_setting('app.empty', true), ''), current_setting('app.n'))::int"))
                     .anyMatch(line -> line.endsWith("WHERE ((n = 7))"));
         }
     }

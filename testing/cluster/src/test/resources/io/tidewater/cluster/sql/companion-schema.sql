@@ -66,7 +66,7 @@ CREATE ROLE pool LOGIN;
 CREATE TABLE staff AS SELECT 1 AS id, 'Ana'::text AS name; CREATE VIEW shown_staff AS TABLE staff; GRANT SELECT ON shown_staff TO pool;
 CREATE FUNCTION first_of_staff() RETURNS jsonb LANGUAGE plpgsql AS $$ DECLARE n int; r public.staff; BEGIN SELECT * INTO r FROM shown_staff; RETURN to_jsonb(r); END $$;
 CREATE FUNCTION all_staff() RETURNS SETOF staff LANGUAGE plpgsql AS $$ BEGIN RETURN QUERY TABLE shown_staff; END $$;
-CREATE FUNCTION count_staff() RETURNS int LANGUAGE plpgsql AS $$ DECLARE staff int; BEGIN SELECT count(*) INTO staff FROM shown_staff; RETURN staff; END $$;
+CREATE TABLE zone (); CREATE TABLE record (); CREATE FUNCTION count_staff() RETURNS int LANGUAGE plpgsql AS $$ DECLARE staff int; r record; BEGIN PERFORM now() AT TIME ZONE 'UTC'; SELECT count(*) INTO staff FROM shown_staff; RETURN staff; END $$;
 CREATE ROLE auditor;
 GRANT auditor TO pool WITH INHERIT false;
 CREATE TABLE notes (id int PRIMARY KEY, tenant int, body text, secret text);

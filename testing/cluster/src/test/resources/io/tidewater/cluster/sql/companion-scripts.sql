@@ -75,6 +75,9 @@ SELECT CASE WHEN n < 0 THEN usual_rate() ELSE hashtext('') END FROM generate_ser
 SELECT now()::past IS NULL, hashtext('') ;; SELECT now()::past IS NULL, hashtext('') ;; SELECT (now() + '1 day')::past, hashtext('')
 SET app.rate = 1 ;; SELECT 1::own_rate, hashtext('') ;; SET app.rate = 2 ;; SELECT 2::own_rate, hashtext('') ;; SELECT 1::own_rate, hashtext('')
 SELECT NOT EXISTS (SELECT FROM drifts d WHERE d.place = t.id), count(*) FROM low_tides t GROUP BY EXISTS (SELECT FROM drifts d WHERE d.place = t.id) ORDER BY 1
+SELECT coalesce(CASE WHEN id IN (SELECT place FROM drifts) THEN 'y' ELSE 'n' END, 'all'), id, count(*) FROM tides WHERE id < 7 GROUP BY ROLLUP (CASE WHEN id IN (SELECT place FROM drifts) THEN 'y' ELSE 'n' END, id) ORDER BY 2, 3
+SELECT id, count(*) FROM tides WHERE id < 7 GROUP BY GROUPING SETS ((id), (id, id IN (SELECT place FROM drifts))) HAVING (id IN (SELECT place FROM drifts)) IS NULL ORDER BY 1
+SELECT (SELECT max(place) FROM drifts WHERE place < id), count(*) FROM tides WHERE id < 7 GROUP BY ROLLUP (1) ORDER BY 1
 SELECT id, count(*) FROM low_tides t GROUP BY EXISTS (SELECT FROM drifts d WHERE d.place = t.id)
 SET search_path = public, ext ;; SELECT round(earth_distance(ll_to_earth(id, 0), ll_to_earth(0, 0))) FROM customers ORDER BY 1
 SET app.x = 7 ;; SELECT told('app.x'), told('app.y')
