@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Range;
 import com.google.common.collect.Sets;
+import com.google.common.collect.Streams;
 import io.tidewater.dialect.Relation;
 import io.tidewater.dialect.plan.Aggregate;
 import io.tidewater.dialect.plan.Call;
@@ -32,6 +33,7 @@ import java.util.function.BiFunction;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -398,20 +400,27 @@ public final class LowerBounds {
 
     /** The value for any row that a correlated subquery may pick. An aggregate counts as one of the values that it takes. */
     private Expr uncorrelated(Expr value) {
+        return matchedTo(Integer.MAX_VALUE, value);
+    }
+
+    /** The same if only the subqueries down to some depth find a row. */
+    private Expr matchedTo(int depth, Expr value) {
         return switch (value) {
             case Slot slot ->
                 Optional.ofNullable(definitions.get(slot))
-                        .map(this::uncorrelated)
+                        .map(definition -> matchedTo(depth, definition))
                         .orElse(slot);
             case Expr.Subquery subquery
             when subquery.form() == Expr.Subquery.Form.SCALAR
                     && subquery.query().isCorrelated() ->
-                uncorrelated(subquery.query().slots().getFirst());
+                depth == 0
+                        ? unmatched(value)
+                        : matchedTo(depth - 1, subquery.query().slots().getFirst());
             case Aggregate call
             when call.arguments().size() == 1
                     && call.arguments().getFirst().type().is(call.type().kind()) ->
-                uncorrelated(call.arguments().getFirst());
-            default -> value.map(this::uncorrelated);
+                matchedTo(depth, call.arguments().getFirst());
+            default -> value.map(part -> matchedTo(depth, part));
         };
     }
 
@@ -439,8 +448,14 @@ public final class LowerBounds {
         Optional<Plan.Select> fallback = unmatched.isNull() || unmatched.equals(matched)
                 ? Optional.empty()
                 : least(whereTaken(unmatched, value), inclusive);
+        Stream<Plan.Select> innerDefaults = IntStream.iterate(1, depth -> depth + 1)
+                .mapToObj(depth -> matchedTo(depth, value))
+                .takeWhile(partly -> !partly.equals(matched))
+                .filter(partly -> !partly.isNull() && !partly.equals(unmatched))
+                .flatMap(partly -> least(partly, inclusive).stream());
         return least(matched, inclusive)
-                .map(least -> Stream.concat(Stream.of(least), fallback.stream()).toList());
+                .map(least -> Streams.concat(Stream.of(least), fallback.stream(), innerDefaults)
+                        .toList());
     }
 
     /** The default only for the rows that may take it, unless the entries have a say in which those are. */
@@ -470,7 +485,8 @@ public final class LowerBounds {
                     yield Stream.of(Core.TRUE);
                 } else if (definition instanceof Aggregate call
                         && call.clauses().filter().equals(Core.TRUE)
-                        && step instanceof Plan.Grouping grouping) {
+                        && step instanceof Plan.Grouping grouping
+                        && takesStoredValues(grouping)) {
                     yield Stream.of(isEmpty(
                             Plan.Select.of(grouping.from(), grouping.where(), List.of(Plan.Projection.of(Core.TRUE)))));
                 }
@@ -485,6 +501,20 @@ public final class LowerBounds {
             case Aggregate _ -> Stream.of(Core.TRUE);
             default -> value.children().stream().flatMap(this::misses);
         };
+    }
+
+    /** If not, its aggregates may be null though it has rows, since a further search has found none. */
+    private static boolean takesStoredValues(Plan.Grouping grouping) {
+        List<Plan> within = new ArrayList<>();
+        grouping.from().walk(within::add);
+        return grouping.aggregates().stream().noneMatch(it -> it.value().contains(Expr.Subquery.class::isInstance))
+                && within.stream().allMatch(step -> switch (step) {
+                    case Plan.Scan _ -> true;
+                    case Plan.Join join -> !join.keepsLeft() && !join.keepsRight();
+                    case Plan.Select select ->
+                        select.outputs().stream().allMatch(output -> output.value() instanceof Slot);
+                    default -> false;
+                });
     }
 
     private static Expr isEmpty(Plan.Select rows) {
@@ -527,6 +557,9 @@ public final class LowerBounds {
             return Optional.empty();
         }
         Plan rows = read.isEmpty() ? Plan.Values.ONE_ROW : innermostWith(read);
+        if (readsChosen(rows)) {
+            return Optional.empty();
+        }
         List<Expr> conditions = read.isEmpty() ? List.of() : filtersOf(rows);
         Expr number = value.type().is(Kind.NUMERIC) ? Call.of(DECIMAL, SqlType.FLOAT8, value) : value;
         Expr whole = hasFractions(value) ? Call.of(inclusive ? CEILING : FLOOR, SqlType.INT8, number) : value;
@@ -708,7 +741,7 @@ public final class LowerBounds {
                         "Compare the column itself with a value, or add _position >= the oldest_position of tidewater.tables.");
     }
 
-    private static PgException unchecked() {
+    public static PgException unchecked() {
         return PgException.unsupported("a bound of a change feed whose least value cannot be computed first")
                 .withHint("Give the position as a parameter, or by a subquery of its own.");
     }

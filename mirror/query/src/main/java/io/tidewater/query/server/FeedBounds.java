@@ -38,7 +38,7 @@ final class FeedBounds {
         BoundQuery result = SubqueryBounds.settle(
                         plan.translation().plan(),
                         (table, column) -> ordersEntries(plan, table, column),
-                        subquery -> valueOf(subquery, query, run))
+                        subquery -> valueOf(subquery, query, run, false))
                 .map(settled -> query.with(plan.derived(settled)))
                 .orElse(query);
         // As within a scan, the latest of a step's plain bounds counts.
@@ -87,7 +87,14 @@ final class FeedBounds {
 
     private static Optional<Filter> startOf(
             LowerBounds.Bound bound, BoundQuery query, Function<BoundQuery, Answer> run) {
-        return valueOf(bound.least(), query, run).map(Expr::constant).orElse(null) instanceof Long least
+        boolean lacksEntries = !query.scope()
+                .snapshot()
+                .lostStarts(idOf(query.plan(), bound.scan().table()), bound.columnId())
+                .isEmpty();
+        return valueOf(bound.least(), query, run, lacksEntries)
+                                .map(Expr::constant)
+                                .orElse(null)
+                        instanceof Long least
                 ? Optional.of(Filter.above(bound.columnId(), new Value.OfLong(least), bound.inclusive()))
                 : Optional.empty();
     }
@@ -109,7 +116,9 @@ final class FeedBounds {
                 && (column.id() == ChangeColumns.POSITION.id() || column.id() == ChangeColumns.COMMIT_TIME.id());
     }
 
-    private static Optional<Expr> valueOf(Plan.Select subquery, BoundQuery query, Function<BoundQuery, Answer> run) {
+    /** @param isNeeded whether entries could be missed unless it is known */
+    private static Optional<Expr> valueOf(
+            Plan.Select subquery, BoundQuery query, Function<BoundQuery, Answer> run, boolean isNeeded) {
         try (Answer answer = run.apply(query.with(query.plan().derived(subquery)))) {
             var batch = answer.next();
             if (batch == null) {
@@ -120,11 +129,13 @@ final class FeedBounds {
                     column.isNull(0) ? null : column.get(0),
                     subquery.slots().getFirst().type()));
         } catch (PgException e) {
-            // The query fails with these only if it comes to need the value.
-            if (e.state().code().startsWith("21") || e.state().code().startsWith("22")) {
-                return Optional.empty();
+            // The query itself fails with these only if it comes to need the value.
+            if (!e.state().code().startsWith("21") && !e.state().code().startsWith("22")) {
+                throw e;
+            } else if (isNeeded) {
+                throw LowerBounds.unchecked().withDetail(e.getMessage());
             }
-            throw e;
+            return Optional.empty();
         }
     }
 }

@@ -907,7 +907,7 @@ class SourceRolesIT {
     }
 
     @Test
-    @KnownBug(value = "A row type is known only with its table", failsWith = "22P02")
+    @KnownBug(value = "A row type is known only with its table", failsWith = "0A000")
     void aColumnSortsThoughItsTypeIsTheRowOfAClosedTable() throws SQLException {
         change("""
                 CREATE ROLE sorter LOGIN; CREATE TABLE spots (x int, y int); CREATE TABLE visits (id int PRIMARY KEY, spot spots);

@@ -281,6 +281,22 @@ class FeedHistoryIT {
     }
 
     @Test
+    void aBoundThatCannotBeComputedFirstIsRefusedOnceEntriesAreMissing() throws SQLException {
+        change(
+                "CREATE TABLE memos (id int PRIMARY KEY); CREATE TABLE desks (name text PRIMARY KEY, start bigint); CREATE TABLE drawers (name text PRIMARY KEY, last text)",
+                "INSERT INTO memos VALUES (1); INSERT INTO desks VALUES ('a', 0); INSERT INTO drawers VALUES ('a', '0'), ('theme', 'dark')");
+        String failing =
+                "SELECT id FROM desks d, \"memos$changes\" WHERE _position > (SELECT last::bigint FROM drawers WHERE name = d.name)";
+        String ofTwoTables =
+                "SELECT id FROM \"memos$changes\" CROSS JOIN desks d JOIN desks e USING (name) WHERE _position > greatest(d.start, e.start)";
+
+        change("DROP TABLE memos; CREATE TABLE memos (id int PRIMARY KEY); INSERT INTO memos VALUES (9)");
+
+        assertThat(read("live", failing)).containsExactly("0A000");
+        assertThat(read("live", ofTwoTables)).containsExactly("0A000");
+    }
+
+    @Test
     void aDefaultStopsOnlyTheReadersWhoTakeIt() throws SQLException {
         change("CREATE TABLE posts (id int PRIMARY KEY)", "INSERT INTO posts VALUES (1)");
         change(
@@ -320,6 +336,8 @@ class FeedHistoryIT {
                 "FAN, FEED WHERE _position > coalesce((SELECT max(last) OWN HAVING count(*) > 1), 1)",
                 "FAN, FEED WHERE _position > coalesce((SELECT max(last) FILTER (WHERE last < 0) OWN), 1)",
                 "FAN, FEED WHERE _position > coalesce((SELECT (SELECT last FROM followers WHERE name < r.name) OWN), 1)",
+                "FAN, FEED WHERE _position > coalesce((SELECT min((SELECT last FROM followers WHERE name < r.name)) OWN), 1)",
+                "FAN, FEED WHERE _position > (SELECT min(coalesce((SELECT last FROM followers WHERE name < r.name), 1)) OWN)",
                 "FAN LEFT JOIN LATERAL (SELECT max(last) AS n OWN) r ON n < 0, FEED WHERE _position > coalesce(n, 1)",
                 "FEED CROSS JOIN FAN LEFT JOIN LATERAL (SELECT last OWN) r ON id > 5 WHERE _position > coalesce(last, 1)",
                 "fans LEFT JOIN (FAN CROSS JOIN LATERAL (SELECT last + 0 AS n OWN) r) ON n < 0, FEED WHERE _position > coalesce(n, 1)",
