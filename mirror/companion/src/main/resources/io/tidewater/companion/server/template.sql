@@ -89,10 +89,7 @@ BEGIN
 END $$;
 
 -- Whether it has a value, or its reader is ready for none.
-CREATE FUNCTION is_expected (name text, missing_ok boolean) RETURNS boolean IMMUTABLE SECURITY DEFINER RETURN coalesce(
-  (pg_own_setting ('mirror.settings')::jsonb ->> lower(name COLLATE "C")) <> '',
-  false
-)
+CREATE FUNCTION is_expected (name text, missing_ok boolean) RETURNS boolean IMMUTABLE SECURITY DEFINER RETURN coalesce((pg_own_setting ('mirror.settings')::jsonb ->> lower(name COLLATE "C")) <> '', false)
 OR (
   missing_ok
   AND strpos(name COLLATE "C", '.') > 0
