@@ -90,6 +90,30 @@ class GuardTest extends OnEachVersion {
     }
 
     @Test
+    void aTransactionThatHasAnalyzedEveryTableCountsTowardsTheBound() throws SQLException {
+        assumeTrue(version == 18, "The version plays no part.");
+        rig.sql("CREATE TABLE t (id serial PRIMARY KEY)");
+        rig.set("source.max_backlog", "40MB");
+        rig.start();
+        rig.settled();
+        try (var job = new OpenSession(rig)) {
+            job.run("INSERT INTO t DEFAULT VALUES", "ANALYZE");
+            rig.sql("INSERT INTO t DEFAULT VALUES");
+            for (int segment = 0; segment < 4; segment++) {
+                rig.tick();
+                rig.sql("SELECT pg_switch_wal()");
+                awaitSlot();
+                awaitMarkWithin(5 << 20);
+            }
+            assertRefused("INSERT INTO t DEFAULT VALUES", "source.max_backlog");
+
+            job.run("COMMIT");
+            awaitSlot();
+            rig.sql("INSERT INTO t DEFAULT VALUES");
+        }
+    }
+
+    @Test
     void writesStopBeforePostgresGivesUpTheSlot() throws IOException {
         rig.sql("CREATE TABLE t (id serial PRIMARY KEY)");
         rig.start();

@@ -37,6 +37,7 @@ public final class Dependents {
         "findings",
         "former_identities",
         "history",
+        "install_lock",
         "publication_lock",
         "receipts",
         "scratch",

@@ -197,9 +197,7 @@ public final class Installation {
                 () -> {
                     link.run("BEGIN");
                     try {
-                        if (link.test("SELECT to_regclass('@mirror@.commit_hook') IS NOT NULL")) {
-                            link.run(link.named("LOCK TABLE @mirror@.commit_hook IN SHARE UPDATE EXCLUSIVE MODE"));
-                        }
+                        lockOutOthers(link);
                         link.run(SHORT_LOCK_WAITS);
                         work.run();
                     } catch (UserError e) {
@@ -209,6 +207,25 @@ public final class Installation {
                     link.run("SET lock_timeout = 0; COMMIT");
                 },
                 onWait);
+    }
+
+    /**
+     * Releases up to 0.5.0 lock {@code commit_hook} in place of {@code install_lock}. An {@code ANALYZE} that holds that
+     * table keeps them out, and is not waited for. Unlike them, it also holds other tables of the schema.
+     */
+    private static void lockOutOthers(SourceConnection link) {
+        if (link.test("""
+                SELECT to_regclass('@mirror@.commit_hook') IS NOT NULL AND NOT EXISTS (
+                  SELECT FROM pg_locks JOIN pg_database d ON d.oid = database
+                  WHERE datname = current_database() AND granted AND mode = 'ShareUpdateExclusiveLock'
+                    AND relation IN (to_regclass('@mirror@.commit_hook'), to_regclass('@mirror@.at_commit'))
+                  GROUP BY virtualtransaction HAVING count(*) = 2)""")) {
+            link.run(link.named(SHORT_LOCK_WAITS + "; LOCK TABLE @mirror@.commit_hook IN SHARE UPDATE EXCLUSIVE MODE"));
+        }
+        if (link.test("SELECT to_regclass('@mirror@.install_lock') IS NOT NULL")) {
+            link.run(link.named(
+                    "SET lock_timeout = 0; LOCK TABLE @mirror@.install_lock IN SHARE UPDATE EXCLUSIVE MODE"));
+        }
     }
 
     static String script() {

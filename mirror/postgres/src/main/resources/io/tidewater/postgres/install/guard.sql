@@ -35,7 +35,7 @@ END $$;
 
 CREATE OR REPLACE FUNCTION @mirror@.withdraw_headroom () RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
-  LOCK TABLE @mirror@.commit_hook IN SHARE UPDATE EXCLUSIVE MODE;
+  LOCK TABLE @mirror@.install_lock IN SHARE UPDATE EXCLUSIVE MODE;
   PERFORM @mirror@.reset_headroom();
 END $$;
 
@@ -46,7 +46,7 @@ DECLARE
   kept text := current_setting('max_slot_wal_keep_size');
   body text;
 BEGIN
-  LOCK TABLE @mirror@.commit_hook IN SHARE UPDATE EXCLUSIVE MODE NOWAIT;
+  LOCK TABLE @mirror@.install_lock IN SHARE UPDATE EXCLUSIVE MODE NOWAIT;
   PERFORM @mirror@.mark_log();
   -- Reading a setting is the dearest part, so only a session that may have other settings than this one does it.
   SELECT format('SELECT pg_catalog.pg_lsn_ge(pg_catalog.pg_current_wal_lsn(), %L)' ||

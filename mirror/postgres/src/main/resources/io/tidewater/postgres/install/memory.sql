@@ -63,7 +63,7 @@ DECLARE
 BEGIN
   IF NOT thoroughly AND NOT in_copy AND @mirror@.excludes_anything() THEN
     BEGIN
-      LOCK TABLE @mirror@.commit_hook IN SHARE UPDATE EXCLUSIVE MODE NOWAIT;
+      LOCK TABLE @mirror@.install_lock IN SHARE UPDATE EXCLUSIVE MODE NOWAIT;
       may_write := true;
     EXCEPTION WHEN lock_not_available THEN
     END;
@@ -170,7 +170,7 @@ END $$;
 CREATE OR REPLACE FUNCTION @mirror@.recall (memory jsonb, same_database boolean) RETURNS void LANGUAGE plpgsql AS $$
 DECLARE supersedes boolean;
 BEGIN
-  LOCK TABLE @mirror@.commit_hook IN SHARE UPDATE EXCLUSIVE MODE;
+  LOCK TABLE @mirror@.install_lock IN SHARE UPDATE EXCLUSIVE MODE;
   supersedes := memory ->> 'allow_list' <> @mirror@.settings() ->> 'allow_list' IS TRUE;
   PERFORM @mirror@.keep('aliases', @mirror@.united(@mirror@.aliases(), memory -> 'aliases'));
   PERFORM @mirror@.keep('settings', @mirror@.settings() || jsonb_build_object('choices', @mirror@.choices_with(memory),

@@ -76,5 +76,10 @@ END $$;
 -- Inserting a row makes on_commit run when the transaction commits, which deletes it.
 CREATE UNLOGGED TABLE IF NOT EXISTS @mirror@.at_commit (relations oid[], types oid[]);
 
--- The same for the functions of versions up to 0.3.0, and the lock of whoever installs. Altering it would wait for pg_dump.
+-- The same for the functions of versions up to 0.3.0, and the lock of whoever installs up to 0.5.0. Altering it would wait for pg_dump.
 CREATE UNLOGGED TABLE IF NOT EXISTS @mirror@.commit_hook ();
+
+-- The lock of whoever installs, or changes the settings or the guard's state. It is a view, since ANALYZE locks every table until the commit.
+DO $$ BEGIN
+  IF to_regclass('@mirror@.install_lock') IS NULL THEN CREATE VIEW @mirror@.install_lock AS SELECT; END IF;
+END $$;
