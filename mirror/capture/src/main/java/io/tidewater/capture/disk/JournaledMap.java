@@ -61,6 +61,12 @@ public final class JournaledMap implements AutoCloseable {
     private long changes;
     private long trimmedNanos;
 
+    /**
+     * Where the next trim starts, since RocksDB's cost for ranges that overlap is quadratic. A run's first one also takes
+     * what earlier runs have left.
+     */
+    private long trimmedTo;
+
     /** @param published the commit to go back to; empty if the mirror starts over */
     public JournaledMap(Environment environment, Path folder, long run, Optional<Point> published) {
         this.environment = environment;
@@ -204,9 +210,13 @@ public final class JournaledMap implements AutoCloseable {
 
     /** Any thread may call it. */
     public synchronized void published(Point point) {
-        if (inUse && point.run() == run && environment.nanoTime() - trimmedNanos > TRIM_INTERVAL.toNanos()) {
+        if (inUse
+                && point.run() == run
+                && point.position() > trimmedTo
+                && environment.nanoTime() - trimmedNanos > TRIM_INTERVAL.toNanos()) {
             trimmedNanos = environment.nanoTime();
-            deleteRange(journalKey(0, 0), journalKey(point.position(), 0));
+            deleteRange(journalKey(trimmedTo, 0), journalKey(point.position(), 0));
+            trimmedTo = point.position();
         }
     }
 

@@ -32,6 +32,9 @@ public final class LocalStore implements AutoCloseable {
     /** Values of this size are stored apart, so that sorting the keys does not rewrite them. */
     private static final int LARGE_VALUE_BYTES = 4096;
 
+    /** After each deletion of a range, the next read sorts all those that the write buffer holds. */
+    private static final int RANGES_PER_BUFFER = 1000;
+
     public interface Action<T> {
         T run(RocksDB map, WriteOptions writes) throws RocksDBException;
     }
@@ -121,6 +124,7 @@ public final class LocalStore implements AutoCloseable {
                     .setUnorderedWrite(!lasts)
                     .setCompressionType(CompressionType.NO_COMPRESSION)
                     .setMaxWriteBufferNumber(3)
+                    .setMemtableMaxRangeDeletions(RANGES_PER_BUFFER)
                     .setEnableBlobFiles(true)
                     .setMinBlobSize(LARGE_VALUE_BYTES)
                     .setMaxBackgroundJobs(4)

@@ -8,9 +8,12 @@ import com.google.common.io.MoreFiles;
 import com.google.common.primitives.Ints;
 import io.tidewater.base.Environment;
 import io.tidewater.base.UserError;
+import io.tidewater.testkit.SeededEnvironment;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -27,6 +30,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class JournaledMapTest {
     private static final int KEYS = 20;
+    private static final byte[] JOURNAL = {-1, 1};
+    private static final byte[] JOURNAL_END = {-1, 2};
 
     /** Each run ends with unpublished commits, and perhaps with an entry whose fate it never learns. */
     @ParameterizedTest
@@ -77,6 +82,59 @@ class JournaledMapTest {
             map.recover();
             assertThat(contents(map)).isEmpty();
         }
+    }
+
+    /** RocksDB's cost for ranges that overlap is quadratic. An entry planted in a trimmed range shows a second deletion. */
+    @Test
+    void aRunTrimsEachPartOfTheJournalOnce(@TempDir Path folder) {
+        var clock = new SeededEnvironment(1) {
+            private long nanos;
+
+            @Override
+            public long nanoTime() {
+                return nanos += Duration.ofMinutes(1).toNanos();
+            }
+        };
+        byte[] planted = ByteBuffer.allocate(10).put(JOURNAL).putLong(5).array();
+        try (var map = new JournaledMap(clock, folder, 1, Optional.empty())) {
+            map.recover();
+            changeAndPublish(map, 1, 10);
+            map.restore(planted, new byte[0]);
+            map.published(new JournaledMap.Point(1, 10));
+            map.published(new JournaledMap.Point(1, 3));
+            changeAndPublish(map, 1, 20);
+
+            assertThat(map.get(planted)).isPresent();
+            assertThat(map.firstKey(Arrays.copyOf(planted, 11), JOURNAL_END)).isEmpty();
+        }
+        try (var map = new JournaledMap(clock, folder, 2, Optional.of(new JournaledMap.Point(1, 20)))) {
+            map.recover();
+            changeAndPublish(map, 2, 30);
+
+            assertThat(map.firstKey(JOURNAL, JOURNAL_END)).isEmpty();
+        }
+    }
+
+    /** As for a table that is truncated again and again. Each range in the buffer makes later reads slower. */
+    @Test
+    void deletedRangesDoNotPileUpInTheWriteBuffer(@TempDir Path folder) {
+        try (var store = LocalStore.lasting(folder)) {
+            long buffered = store.use((map, writes) -> {
+                for (int i = 0; i < 2500; i++) {
+                    map.deleteRange(writes, Ints.toByteArray(1), Ints.toByteArray(2));
+                }
+                return map.getLongProperty("rocksdb.num-entries-active-mem-table");
+            });
+            assertThat(buffered).isLessThanOrEqualTo(1000);
+        }
+    }
+
+    private static void changeAndPublish(JournaledMap map, long run, int position) {
+        var point = new JournaledMap.Point(run, position);
+        map.change(Ints.toByteArray(position), null, new byte[0]);
+        map.committed(position);
+        map.publishing(point);
+        map.published(point);
     }
 
     @Test
