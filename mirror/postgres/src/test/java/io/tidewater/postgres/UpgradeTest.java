@@ -26,6 +26,7 @@ import io.tidewater.table.schema.Description;
 import io.tidewater.table.schema.SourceCursor;
 import io.tidewater.table.schema.TableSchema;
 import io.tidewater.testkit.Eventually;
+import io.tidewater.testkit.KnownBug;
 import io.tidewater.testkit.Slow;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -45,6 +46,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** What released versions installed is taken over by capture. */
 @Slow
 class UpgradeTest extends OnEachVersion {
+    private static final List<String> NEWER_FIELDS = List.of("\"unlogged\"", "\"was_unwatched\"", "\"left\"");
+
     @ParameterizedTest
     @ValueSource(strings = {"0.1.0", "0.2.0"})
     void aReleasedInstallationIsUpdatedWithoutACopy(String release) throws IOException, SQLException {
@@ -86,6 +89,36 @@ class UpgradeTest extends OnEachVersion {
         }
         assertThat(rig.query("SELECT relname, relreplident FROM pg_class WHERE relname IN ('t', 'bag')"))
                 .containsExactly("bag|i", "t|d");
+    }
+
+    /** A standby of that release may take over, and it refuses a notice with a field that it does not know. */
+    @Test
+    void theNoticesOfPlainDdlHaveNoFieldThatTheFifthReleaseLacks() throws IOException {
+        assertThat(noticesOf("CREATE TABLE later (id int PRIMARY KEY)", "ALTER TABLE t ADD n int"))
+                .contains("\"described\"", "\"rewritten\"")
+                .doesNotContain(NEWER_FIELDS);
+    }
+
+    @Test
+    @KnownBug(value = "A capture node of 0.5.0 cannot read the notices of some DDL", failsWith = "not to contain")
+    void noNoticeHasAFieldThatTheFifthReleaseLacks() throws IOException {
+        assertThat(noticesOf("ALTER TABLE t SET UNLOGGED", "ALTER TABLE t SET LOGGED", "GRANT SELECT ON m TO PUBLIC"))
+                .doesNotContain(NEWER_FIELDS);
+    }
+
+    private String noticesOf(String... ddl) throws IOException {
+        rig.sql("CREATE TABLE t AS SELECT 1 AS id; CREATE MATERIALIZED VIEW m AS SELECT 1 AS id");
+        rig.start();
+        rig.settled();
+        rig.stopCapture();
+        rig.sql("SELECT pg_create_logical_replication_slot('notices_' || pg_backend_pid(), 'pgoutput', true)");
+        rig.sql("SET synchronous_commit = local");
+        rig.sql(ddl);
+        List<String> messages = rig.query("""
+                SELECT encode(data, 'escape') FROM pg_publication, pg_logical_slot_peek_binary_changes('notices_' || pg_backend_pid(),
+                  NULL, NULL, 'proto_version', '1', 'publication_names', pubname::text, 'messages', 'true')""");
+        rig.sql("SELECT pg_drop_replication_slot('notices_' || pg_backend_pid())");
+        return String.join("\n", messages);
     }
 
     @Test

@@ -81,6 +81,7 @@ DECLARE
   leaves oid[];
   shape json;
   origin json;
+  notice json;
 BEGIN
   IF @mirror@.obstacle(root) IS NULL THEN
     -- So that a description cannot commit after DDL that locks the table exclusively. Capture sees to any other.
@@ -92,8 +93,7 @@ BEGIN
   PERFORM @mirror@.prepare_table(root, false);
   SELECT @mirror@.describe(root), @mirror@.origin(root) INTO shape, origin;
   leaves := ARRAY(SELECT json_array_elements_text(shape -> 'leaves')::oid);
-  RETURN json_build_object('kind', 'described', 'oid', root::bigint, 'table', shape, 'origin', origin,
-    'unlogged', CASE WHEN shape IS NULL THEN starts_with(@mirror@.obstacle(root), 'unlogged') END IS TRUE,
+  notice := json_build_object('kind', 'described', 'oid', root::bigint, 'table', shape, 'origin', origin,
     'defaults', (SELECT coalesce(json_object_agg(attname, array_to_string(attmissingval, '')), '{}')
       FROM pg_attribute WHERE attrelid = leaves[1] AND atthasmissing AND NOT attisdropped),
     'files', @mirror@.files(leaves),
@@ -103,6 +103,11 @@ BEGIN
     'empty_leaves', ARRAY(SELECT relation::bigint FROM pg_locks WHERE locktype = 'relation' AND pid = pg_backend_pid()
       AND CASE WHEN mode = 'AccessExclusiveLock' AND relation = ANY (leaves)
         THEN pg_relation_size(relation) = 0 AND @mirror@.is_published(relation) END));
+  -- Only where it holds, since a standby of 0.5.0 refuses this field.
+  IF shape IS NULL AND starts_with(@mirror@.obstacle(root), 'unlogged') THEN
+    RETURN (notice::jsonb || '{"unlogged": true}')::json;
+  END IF;
+  RETURN notice;
 END $$;
 
 -- For a table that could not be prepared: its updates would fail if this transaction has left it published without an identity.

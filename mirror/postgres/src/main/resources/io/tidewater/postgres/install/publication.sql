@@ -80,8 +80,9 @@ END $$;
 CREATE OR REPLACE FUNCTION @mirror@.publish (root regclass, patiently boolean) RETURNS void LANGUAGE plpgsql AS $$
 DECLARE lock text := format('LOCK TABLE %s IN SHARE ROW EXCLUSIVE MODE', root);
 BEGIN
-  -- If the mirror has these already, it has missed their changes.
-  PERFORM @mirror@.emit(json_build_object('kind', 'rewritten', 'oid', leaf::bigint, 'was_unwatched', @mirror@.may_have_had_rows(leaf)))
+  -- If the mirror has these already, it has missed their changes. A standby of 0.5.0 refuses the last field, so false is left out.
+  PERFORM @mirror@.emit(json_strip_nulls(json_build_object('kind', 'rewritten', 'oid', leaf::bigint,
+    'was_unwatched', nullif(@mirror@.may_have_had_rows(leaf), false))))
   FROM @mirror@.leaves(root) leaf WHERE NOT @mirror@.is_published(leaf);
   IF @mirror@.lock_publication(false) THEN
     -- Before 15.13, 16.9 and 17.5, a transaction that writes to a table both before and after it is added makes the
