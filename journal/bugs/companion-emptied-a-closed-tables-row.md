@@ -6,7 +6,7 @@
 
 **Cause.** An empty type stands in for such a table. Only casts and `%ROWTYPE` were declined.
 
-**Fix.** No signature, column or field may have the stand-in as its type, and a statement is declined if a variable may have it. It gets `0A000`: the true type would show the names of a closed table's columns.
+**Fix.** No signature, column or field may have the stand-in as its type, and a statement is declined if a variable, or a column in a list of definitions, may have it. It gets `0A000`: the true type would show the names of a closed table's columns.
 
 **Failed try.** The first rule also took `AT TIME ZONE '…'` and `DECLARE r record` for uses of closed tables of those names, as a new tester (a model) showed.
 

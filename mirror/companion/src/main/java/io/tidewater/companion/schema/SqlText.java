@@ -5,6 +5,7 @@ import static io.tidewater.pgsql.lexer.Quoting.identifier;
 import com.google.common.base.Strings;
 import io.tidewater.dialect.type.SqlTypes;
 import io.tidewater.pgsql.lexer.Lexer;
+import io.tidewater.pgsql.lexer.Quoting;
 import io.tidewater.pgsql.lexer.Token;
 import io.tidewater.pgsql.lexer.TypeName;
 import java.util.Arrays;
@@ -54,7 +55,7 @@ public record SqlText(String sql, List<Token> tokens) {
                 : Optional.empty();
     }
 
-    /** Whether a name stands where a cast or a variable of PL/pgSQL has its type. */
+    /** Whether a name stands where a cast, a column or a variable of PL/pgSQL has its type. */
     boolean mayBeType(int index) {
         int start = qualifier(index).isPresent() ? index - 2 : index;
         Token next = at(index + 1);
@@ -62,7 +63,7 @@ public record SqlText(String sql, List<Token> tokens) {
                 || next.isSymbol("%")
                 || (isKeyword(start - 1, "as")
                         && (next.isSymbol(")") || next.isSymbol("[") || isKeyword(index + 1, "array")))
-                || (followsVariable(start) && (start < index || !isBuiltIn(index)));
+                || ((followsVariable(start) || followsColumn(start)) && (start < index || !isBuiltIn(index)));
     }
 
     private boolean isBuiltIn(int type) {
@@ -77,6 +78,24 @@ public record SqlText(String sql, List<Token> tokens) {
                 && (at(variable - 1).isSymbol(";") || isKeyword(variable - 1, "declare"))
                 && words().filter(word -> word < index && isKeyword(word, "declare", "begin")).max().stream()
                         .anyMatch(section -> isKeyword(section, "declare"));
+    }
+
+    /** As in {@code AS x(a t, b t)}. */
+    private boolean followsColumn(int index) {
+        int open = index - 2;
+        for (int depth = 0; open >= 0 && (depth > 0 || !at(open).isSymbol("(")); open--) {
+            depth += at(open).isSymbol(")") ? 1 : at(open).isSymbol("(") ? -1 : 0;
+        }
+        return (at(index - 2).isSymbol("(") || at(index - 2).isSymbol(","))
+                && isName(index - 1)
+                && isName(open + 1)
+                && (isKeyword(open - 1, "as") || isName(open - 1));
+    }
+
+    private boolean isName(int index) {
+        return at(index).isIdentifier()
+                && !(at(index).kind() == Token.Kind.WORD
+                        && Quoting.isReserved(at(index).text()));
     }
 
     public boolean isCall(int index) {

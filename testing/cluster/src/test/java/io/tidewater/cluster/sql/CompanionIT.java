@@ -313,6 +313,11 @@ class CompanionIT {
         try (Connection tenant = DriverManager.getConnection(tenantUrl)) {
             assertFails(tenant, "SELECT first_of_staff()", "0A000", "staff");
             assertFails(tenant, "SELECT name FROM all_staff()", "0A000", "staff");
+            assertFails(
+                    tenant,
+                    "SELECT to_jsonb(x), hashtext('') FROM jsonb_to_record('{\"a\": {\"id\": 1}}') x(n numeric(3, 1), a staff)",
+                    "0A000",
+                    "staff");
             assertThat(rows(tenant, "SELECT count_staff()")).containsExactly("1");
         }
     }
