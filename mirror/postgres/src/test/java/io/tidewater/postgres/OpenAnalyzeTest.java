@@ -82,8 +82,9 @@ class OpenAnalyzeTest extends OnEachVersion {
     }
 
     private boolean isFormerLockAwaited() {
-        String waiters = "SELECT 1 FROM pg_locks WHERE relation = '%s.commit_hook'::regclass AND NOT granted";
-        return !rig.query(waiters.formatted(mirror())).isEmpty();
+        String waiters = "SELECT 1 FROM pg_locks WHERE relation = '%s.commit_hook'::regclass AND NOT granted"
+                .formatted(mirror());
+        return !rig.query(waiters).isEmpty();
     }
 
     private void assertResumes() {
