@@ -15,3 +15,5 @@
 **What stays.** The mark goes if the column takes another type, such as `text`, or with `postgres uninstall`.
 
 **Test.** `FeedTest.entriesFromBeforeAnUpgradeAreWithheldWhereATypeHasLostAField`.
+
+**Two more cases stay open,** as a new tester (a model) showed with the real 0.5.0. `Exactness.flaws` spares a `delete`, though it carries the key. And a definition from before the upgrade, which `as_of` can reach, lacks the mark. No fix was tried, and they have no test, since they need an older release to write the feed.

@@ -9,3 +9,5 @@
 **Fix.** What a copy folds of the creating commit counts as older than the feed. A reader with an earlier position is still told, and so is any reader if a later commit loses a change, or the table has taken another name.
 
 **Tests.** `FeedHistoryIT.theFeedOfATableThatGotItsKeyInItsFirstTransactionStartsAtZero`, and `FeedTest.onlyTheCommitThatCreatesATableComesBeforeItsFeed` for the limit.
+
+**Still open,** as a new tester (a model) showed: an update in the next commit, before the copy has ended, still gives `72000`. `FoldedChanges.endTransaction` forgets that the table is new. No fix was tried, and it has no test.
