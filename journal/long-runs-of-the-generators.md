@@ -9,6 +9,9 @@ Each ran on fresh seeds, on two to four cores of a busy machine. The minutes inc
 | `RoutesFuzzIT` | 18 | `d44a656e` | 1799508994000000 | 10,000 | 5 | No difference. |
 | The same | 18 | `5bf67911` | 1799511103000000 | 10,000 | 4 | One `53000`. |
 | The same | 18 | `d60493ae` | 1799513747000000 | 2,000 | 4 | No difference. |
+| `FuzzIT`, companion off and then on | 15 | `35464d89` | 1799535104000000 | 110,000 | 16 | No difference. |
+| `RoutesFuzzIT` | 18 | `35464d89` | 1799536054000000 | 70,000 | 10 | No difference. |
+| The same | 18 | `35464d89` | 1799536871000000 | 170,000 | 20 | Four time-outs of 60 s. |
 | `SessionsIT` | 18 | `d44a656e` | 1799509318000 | 548 | 10 | Six differences, and then PostgreSQL hung up. |
 | The same | 15 | `d44a656e` | 1799510274000 | 800 | 14 | Nine differences. |
 | The same | 18 | `5bf67911` | 1799511332000 | 800 | 14 | Eleven. |
@@ -30,3 +33,5 @@ Each ran on fresh seeds, on two to four cores of a busy machine. The minutes inc
 **PostgreSQL 18 closes the connection** at seed 1799509318547, in both of two runs, when the unnamed portal is executed in a failed block after a `ROLLBACK TO` that failed. A generated session now ends before it uses an old unnamed portal in a failed block.
 
 **The `53000`** came at seed 1799511103000065, near the start, with two clients and at a low priority on shared cores. That query names an ICU collation, whose first use takes a second. The cause was not shown.
+
+**The four time-outs** came between seeds 1799536871154695 and 1799536871154765. The kernel's log shows that the machine ran out of memory in those minutes, beside another process of 97 GB, and killed a query worker. The 400 seeds around them then held.

@@ -158,3 +158,31 @@ The scripts of the finds also ran. That of (3) once could not finish, on the ful
 | By inspection of its language only | B12 |
 | Seen as the documents say | N2, N7, N8, N9, N10 (the rollback), N12. N1 lost nothing with two wiped source disks. |
 | Not checked | B11, N11 and N13, which need a larger machine. D102, since no systemd runs here. D109. D8. D16 and D25, whose reader got no answers. N3 (only DDL in a replica's session was tried, and held) and N4. |
+
+Seed 930102 ran again at `35464d89` with the mended recorder, and held.
+
+## Recorded runs at `35464d89`
+
+An independent tester (a model) recorded clients under faults for an hour, on five cores of a machine whose load was 100 to 300. No commit was lost or doubled, and no answer differed from the source at its position.
+
+### What failed
+
+1. [A feed's reader got `22000` for an entry that it had passed](bugs/old-entry-stops-a-reader-that-is-past-it.md) (D37, D39). It is open.
+2. `applied` stepped back after an older bucket was restored under the built-in source (B6, D3). It has been fixed since.
+
+| seed | run | outcome |
+|---|---|---|
+| 940101 | Built in: 35,154 commits, 4 faults | **Failed** on 12 time-outs or `57P03` with no fault, beside a second cluster. 4,678 answers were right. One planted fault was missed, and the plant was changed. |
+| 940131 | The same: 18,698 commits | **Failed** on 13 connections that a starved node closed. 6,982 answers were right. |
+| 940102 | The portal under row security: 14 faults, 1,900 answers | Held. |
+| 940104, 940105 | Interleaved transactions and DDL, 6 faults; a failover and 3 restores | Held. |
+| 940121, 940123 | Feeds under migrations and 5 faults | Held by their rules. The second's 66 errors led to (1). |
+| 940122, 940124, 940125 | An older bucket under the built-in source | The first two **failed** (2). The third held, but stood still for three minutes while the machine ran out of memory. |
+| 940122 | 2,500 commits a second, 60 tables, 200 analysts | 600 answers were right. It **missed the gate** for commits, with a p99 of 1,288 ms. That is no promise, and the recorder has only printed it since. |
+| 940122 | Changing rights under `as_of`; a silent source or store; a moving catalog; the unit's exit codes; 500 commits a second from PostgreSQL; 3M rows pending | Held. |
+| 940111 | Restores of both sources, two primaries, `pg_upgrade`, an upgrade, both bounds, the companion | Held. |
+| 940111, 940125 | 49 probes; the demo | One probe **failed by its own mistake**, and held once mended. |
+| 940122, 940125, 940127 | Eleven breaking changes | Two runs **failed by the probe's mistakes**. The third held. |
+| 940111 | Seven scripts of earlier finds | Five held, and one was ended for lack of time. One **failed** on a half-detached partition, whose identity `uninstall` cannot give back. |
+
+Not checked in these runs: B8, B12, N9, D9, D10, D58, D61, D68, D69, D93, D97, D103, D105 and D106. B9, B11, N11 and N13 were checked at a tenth of their size. D5 was not judged.
