@@ -441,8 +441,11 @@ public final class LowerBounds {
         };
     }
 
-    /** The least of these is the least that the value takes. Empty if it depends on a chosen column. */
+    /** The least of these is the least that the value takes. Empty if it depends on a chosen column, or cannot be told. */
     private Optional<List<Plan.Select>> leastValues(Expr value, boolean inclusive) {
+        if (comesFromCorrelatedUnion(value)) {
+            return Optional.empty();
+        }
         Expr matched = uncorrelated(value);
         Expr unmatched = unmatched(value);
         Optional<Plan.Select> fallback = unmatched.isNull() || unmatched.equals(matched)
@@ -456,6 +459,20 @@ public final class LowerBounds {
         return least(matched, inclusive)
                 .map(least -> Streams.concat(Stream.of(least), fallback.stream(), innerDefaults)
                         .toList());
+    }
+
+    /** Such a slot is defined by its first arm alone. */
+    private boolean comesFromCorrelatedUnion(Expr value) {
+        return switch (value) {
+            case Slot slot ->
+                steps.stream()
+                                .anyMatch(step -> step instanceof Plan.Combination
+                                        && step.isCorrelated()
+                                        && step.slots().contains(slot))
+                        || Stream.ofNullable(definitions.get(slot)).anyMatch(this::comesFromCorrelatedUnion);
+            case Expr.Subquery subquery -> subquery.query().slots().stream().anyMatch(this::comesFromCorrelatedUnion);
+            default -> value.children().stream().anyMatch(this::comesFromCorrelatedUnion);
+        };
     }
 
     /** The default only for the rows that may take it, unless the entries have a say in which those are. */

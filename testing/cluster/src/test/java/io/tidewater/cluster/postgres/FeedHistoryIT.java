@@ -294,6 +294,9 @@ class FeedHistoryIT {
 
         assertThat(read("live", failing)).containsExactly("0A000");
         assertThat(read("live", ofTwoTables)).containsExactly("0A000");
+        assertThat(read("live", """
+                SELECT id FROM desks d, "memos$changes"
+                WHERE _position > (SELECT start FROM desks WHERE name > d.name AND start > 0 UNION ALL SELECT 1 ORDER BY 1 DESC LIMIT 1)""")).containsExactly("0A000");
     }
 
     @Test
