@@ -186,3 +186,40 @@ An independent tester (a model) recorded clients under faults for an hour, on fi
 | 940111 | Seven scripts of earlier finds | Five held, and one was ended for lack of time. One **failed** on a half-detached partition, whose identity `uninstall` cannot give back. |
 
 Not checked in these runs: B8, B12, N9, D9, D10, D58, D61, D68, D69, D93, D97, D103, D105 and D106. B9, B11, N11 and N13 were checked at a tenth of their size. D5 was not judged.
+
+## The check after the last fix, at `800c7bcb`
+
+The same recorders ran at their default loads, on seeds from 950101, in four groups with eight cores each. The heavy runs had those cores to themselves. For the last eight minutes, other checks and the linter ran beside the light ones.
+No commit was lost or doubled, nothing leaked, and no answer differed from the source at its position. Five runs failed.
+
+| failed run | what happened | verdict |
+|---|---|---|
+| Built in, 950101: 60,870 commits, 8 faults, 18,493 answers right | 44 errors with no fault. Those printed are of one query node that sent its clients away, at 111 s. | D5 is broken. It is the known issue of a node that takes its network for slow. |
+| A feed's reader who is past an old entry | `22000` | D37 and D39 are broken, by [a known bug](bugs/old-entry-stops-a-reader-that-is-past-it.md). |
+| A moving catalog | All six tries that loaded their tables before scanning got `PositionMoved`. None mixed positions. | [Open](bugs/moving-catalog-refuses-a-slow-engine.md), against D95. |
+| Lost objects of an index | `XX001`, and the index was not built again. | D58 is not judged. The probe deletes each large object that is new, and cannot tell an index's from a table's. It had held at `034ece62`. |
+| Feeds, 950108 | One replay did not fit. | The checker's mistake: its question for the key got `55000`, and it took that code for the key. Mended, the same seed held. |
+
+| runs that held | what they cover |
+|---|---|
+| The portal under row security, 950102; rights in the past; the companion | Faults of every role, and planted ones |
+| Interleaved large transactions, 950104 on 18 and 950106 on 15 | Full disks, crashes and DDL |
+| Copies, 950105 and 950107; feeds, 950109 | Failovers, restores and a lost slot |
+| 5M rows in one transaction, with the built-in source | Kills |
+| The benchmark from both sources, a backlog, and the portal beside one | About a tenth of the brief's size. Gates on speed were not judged. |
+| Overload, nodes for analyses, five query nodes, both bounds | |
+| Restores, an emptied or older bucket, two primaries, `pg_upgrade`, damage, a silent source or store | |
+| Upgrades with both sources, breaking changes, clients, ports, the demo, the probes, and earlier finds | |
+
+Every other row of [the promises](promises.md) held in the cases tried, apart from the known issues, which stand against their rows. B12 is by inspection. B9, B11, N11 and N13 were checked here at a tenth of their size, and [at full rate before the last fixes](costs-of-fixes-after-0.5.0.md). D102 was checked without systemd.
+
+### Upgrades, at `ec395cdf`
+
+An independent tester (a model) wrote 14 cases against the real releases, and all held in one run. At `35464d89` that tester had found [a leak](bugs/feed-grant-of-a-shared-id.md) and [a stall](bugs/old-standby-refused-new-notices.md). Two cases did not finish there on overloaded cores, and several first failed by mistakes of their own.
+
+| cases | what they show |
+|---|---|
+| 0.5.0, node by node under traffic: PostgreSQL 15 and 18, and the built-in source | Each record held. |
+| Tables with and without a key that a large transaction had damaged under 0.5.0 | Just those were copied again, and came out right. |
+| A mirror whose ids clashed | The doubtful grants ended. |
+| Formats 1 to 4, with both sources | Every row was there, and the mirror went on. |
