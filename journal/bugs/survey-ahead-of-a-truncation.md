@@ -9,3 +9,5 @@
 **Fix.** The copy of a table with a key gives up only once the stream has brought every commit that the survey saw.
 
 **Test.** `CopyTest.aCopyThatSeesATruncationAheadOfTheStreamGoesOn`, which failed before on PostgreSQL 15 and 18.
+
+The older test had been made to pass by putting its `TRUNCATE` before its `DROP`. A model that did not write that judged it an easing, since it hid this bug. The test now runs both orders.

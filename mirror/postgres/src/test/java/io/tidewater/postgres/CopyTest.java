@@ -81,8 +81,9 @@ class CopyTest extends OnEachVersion {
         rig.assertMirrored();
     }
 
-    @Test
-    void aCopyGoesOnWhilePartitionsThatItHasPassedAreDroppedOrTruncated() {
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aCopyGoesOnWhilePartitionsThatItHasPassedAreDroppedOrTruncated(boolean dropsFirst) {
         rig.sql("""
                 CREATE TABLE t (day int, id int, n int, PRIMARY KEY (day, id)) PARTITION BY LIST (day);
                 CREATE TABLE t1 PARTITION OF t FOR VALUES IN (1); CREATE TABLE t2 PARTITION OF t FOR VALUES IN (2);
@@ -95,10 +96,13 @@ class CopyTest extends OnEachVersion {
         rig.awaitCopiedRows(300);
         int id = rig.published().tables().getFirst().id();
 
+        String drop = "DROP TABLE t1";
+        String truncation =
+                "INSERT INTO t VALUES (3, 101, 2); TRUNCATE t3, t5; INSERT INTO t VALUES (3, 1, 3), (5, 1, 3)";
         rig.sql(
                 "UPDATE t SET n = 1 WHERE id <= 3",
-                "INSERT INTO t VALUES (3, 101, 2); TRUNCATE t3, t5; INSERT INTO t VALUES (3, 1, 3), (5, 1, 3)",
-                "DROP TABLE t1",
+                dropsFirst ? drop : truncation,
+                dropsFirst ? truncation : drop,
                 "CREATE TABLE again PARTITION OF t FOR VALUES IN (1); INSERT INTO t VALUES (1, 1, 4), (1, 50, 4)",
                 "UPDATE t SET n = n + 10 WHERE id = 1");
         rig.caughtUp();
@@ -111,11 +115,14 @@ class CopyTest extends OnEachVersion {
         FeedReplay.assertLeadsToTable(mirror, MirrorRig.table(mirror, "t"));
     }
 
-    /** After the drop it surveys the table anew, and finds the new file of the partition at which it stands. */
+    /**
+     * After the drop it surveys the table anew, and finds the new file of the partition at which it stands. Without a
+     * column of text, capture's look at the catalog could wait for the paused stream, and then take that file for a rewrite.
+     */
     @Test
     void aCopyThatSeesATruncationAheadOfTheStreamGoesOn() {
         rig.sql("""
-                CREATE TABLE t (day int PRIMARY KEY) PARTITION BY LIST (day);
+                CREATE TABLE t (day int PRIMARY KEY, note text) PARTITION BY LIST (day);
                 CREATE TABLE t1 PARTITION OF t FOR VALUES IN (1); CREATE TABLE t2 PARTITION OF t FOR VALUES IN (2);
                 CREATE TABLE t3 PARTITION OF t FOR VALUES IN (3); INSERT INTO t VALUES (1), (2), (3)""");
         gate = rig.holdCopy("t3", 0);
