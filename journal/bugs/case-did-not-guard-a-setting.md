@@ -14,3 +14,4 @@
 So a select with `GROUP BY`, a subquery once row security applies, and a choice that is made before the run are left as they were.
 
 **What stays.** In a function's body the error could tell which hidden rows were met, and in a policy it would hide the tenant's filter from the scans. `OR` and `coalesce` are as before.
+`SessionStepsTest.aCaseGuardsAMissingSettingInAGroupedSelect` is marked as expected to fail.

@@ -10,4 +10,4 @@
 
 **Tests.** `DifferentialTest.aLimitStopsAUnionThatASubqueryFilters`, and two more cases of `anUncorrelatedLimitTakesTheArmsInTurn`.
 
-**What stays.** An arm with an order of its own, and a union in a shared `WITH` query, are still computed whole.
+**What stays.** An arm with an order of its own, and a union in a shared `WITH` query, are still computed whole. `SessionStepsTest.aLimitStopsAUnionThatIsReadTwice` is marked as expected to fail.

@@ -17,3 +17,6 @@ A run on a cluster showed a second form: `applied` did the same after capture ha
 **Not built.** If positions were always shifted, only true log addresses would need to wait. But positions would then never be LSNs, which released programs may rely on.
 
 **Tests.** `LogAddressTest.appliedWaitsUntilItHasTheNewCopy` failed before. `RestoredBucketIT.aWriterWaitsUntilCaptureReachesARestoredDatabase` is marked as expected to fail.
+
+**The cases that left `LogAddressTest`** with the second attempt were judged by a model that did not remove them. The one that asked for a wait after 30 s of silence was wrong: it was a plain outage, in which reads must go on.
+The three for the built-in source, a shifted position and a session without the store still held, and are back. The first two now also fail if `applied` waits for a new copy.

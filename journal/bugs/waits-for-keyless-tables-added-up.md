@@ -12,4 +12,7 @@
 
 **Cost.** In such a burst, the later tables give `55000` for a moment: 78 of the 100, and 55 of the 60. Their changes [reach their feeds late](../../docs/reference/copies.md#held-tables), and they are copied again if capture restarts just then.
 
-**Tests.** `RowSearchTest.theResumesForManyTablesDoNotAddUp` counted 30 resumes before, and `norDoTheWaitsOfManyCommits` a batch for each commit. The first replaces a test that was expected to fail, and that allowed two tables only one resume.
+**Tests.** `RowSearchTest.theResumesForManyTablesDoNotAddUp` counted 30 resumes before, and `norDoTheWaitsOfManyCommits` a batch for each commit.
+
+**Still open:** each such table costs a resume until that time is spent. `soAreThoseThatTheTransactionHasInsertedInto`, which allows two tables only one, is marked as expected to fail.
+It had been removed with this fix. A model that did not write the change judged that an easing, and put it back.

@@ -8,7 +8,9 @@ import io.tidewater.scan.Cancellation;
 import io.tidewater.table.metalog.Commit;
 import io.tidewater.table.schema.Attributes;
 import io.tidewater.table.schema.LostLog;
+import io.tidewater.table.schema.SkippedPositions;
 import io.tidewater.table.schema.Superseded;
+import io.tidewater.testkit.FaultyStore;
 import io.tidewater.testkit.SeededEnvironment;
 import java.time.Duration;
 import java.util.List;
@@ -24,12 +26,13 @@ class LogAddressTest {
 
     private final SeededEnvironment environment = new SeededEnvironment(1);
     private final WrittenMirror written = new WrittenMirror(environment);
+    private final FaultyStore store = new FaultyStore(written.store);
     private final MirrorFollower node = new MirrorFollower(
-            environment, written.store, written.id, FollowerOptions.inMemory(1 << 20, Duration.ofMinutes(15)));
+            environment, store, written.id, FollowerOptions.inMemory(1 << 20, Duration.ofMinutes(15)));
 
     @Test
     void anOutageStopsNoRead() {
-        start();
+        start(POSTGRES);
         environment.sleep(OUTAGE);
 
         for (Database database : Database.values()) {
@@ -38,11 +41,42 @@ class LogAddressTest {
     }
 
     @Test
-    void appliedWaitsUntilItHasTheNewCopy() {
-        start();
-        written.describe(Superseded.HISTORY.announcement());
-        written.backlog = 1000;
+    void norOneOfTheBuiltInSource() {
+        start("");
+        environment.sleep(OUTAGE);
+        assertThat(isAnswered(Database.LIVE, named(1))).isTrue();
+
+        assertAppliedAnswersDuringANewCopy(1);
+    }
+
+    @Test
+    void norOneAtAShiftedPosition() {
+        start(POSTGRES);
+        written.skip(SkippedPositions.LEAST_SHIFT);
+        written.describe(Attributes.NONE);
         heartbeats();
+        long shifted = written.position();
+        environment.sleep(OUTAGE);
+        assertThat(isAnswered(Database.LIVE, named(shifted))).isTrue();
+
+        written.compact();
+        written.apply();
+        assertAppliedAnswersDuringANewCopy(shifted);
+    }
+
+    @Test
+    void norOneThatDoesWithoutTheStore() {
+        start(POSTGRES);
+        store.follow((_, _) -> FaultyStore.Fault.REFUSED);
+        environment.sleep(OUTAGE);
+
+        assertThat(isAnswered(Database.LIVE, named(1), true)).isTrue();
+    }
+
+    @Test
+    void appliedWaitsUntilItHasTheNewCopy() {
+        start(POSTGRES);
+        announceNewCopy();
         assertThat(isAnswered(Database.APPLIED, named(1))).as("during the copy").isFalse();
 
         written.describe(Attributes.NONE.withTopic(LostLog.TOPIC, LostLog.mark(7, Commit.NONE)));
@@ -55,8 +89,20 @@ class LogAddressTest {
         assertThat(isAnswered(Database.APPLIED, named(1))).isTrue();
     }
 
-    private void start() {
-        node.startFrom(Position.ZERO, Position.ZERO, ClusterConfig.generate(List.of(), Map.of("source.url", POSTGRES)));
+    private void assertAppliedAnswersDuringANewCopy(long position) {
+        announceNewCopy();
+        assertThat(isAnswered(Database.APPLIED, named(position))).isTrue();
+    }
+
+    private void announceNewCopy() {
+        written.describe(Superseded.HISTORY.announcement());
+        written.backlog = 1000;
+        heartbeats();
+    }
+
+    private void start(String sourceUrl) {
+        node.startFrom(
+                Position.ZERO, Position.ZERO, ClusterConfig.generate(List.of(), Map.of("source.url", sourceUrl)));
         written.describe(Attributes.NONE);
         heartbeats();
         written.compact();
@@ -75,6 +121,10 @@ class LogAddressTest {
     }
 
     private boolean isAnswered(Database database, ReadOptions.OwnWrite write) {
+        return isAnswered(database, write, false);
+    }
+
+    private boolean isAnswered(Database database, ReadOptions.OwnWrite write, boolean whenCutOff) {
         long start = environment.nanoTime();
         Cancellation timeout = () -> {
             if (environment.nanoTime() - start > Duration.ofSeconds(3).toNanos()) {
@@ -84,7 +134,8 @@ class LogAddressTest {
         try {
             return node.begin(
                             database,
-                            new ReadOptions(new Position(write.position()), null, false, timeout, Optional.of(write)))
+                            new ReadOptions(
+                                    new Position(write.position()), null, whenCutOff, timeout, Optional.of(write)))
                     .confirm();
         } catch (CancellationException _) {
             return false;

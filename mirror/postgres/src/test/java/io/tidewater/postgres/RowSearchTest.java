@@ -9,10 +9,12 @@ import io.tidewater.postgres.history.Bookmark;
 import io.tidewater.table.metalog.Metalog;
 import io.tidewater.table.metalog.MetalogEntry;
 import io.tidewater.testkit.FaultyStore;
+import io.tidewater.testkit.KnownBug;
 import io.tidewater.testkit.Slow;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Optional;
 import java.util.Random;
 import java.util.stream.Collectors;
@@ -100,7 +102,21 @@ class RowSearchTest extends OnEachVersion {
         assertThat(rig.epoch()).isEqualTo(epoch);
     }
 
-    /** A table that its transaction has changed is indexed after a resume. */
+    @Test
+    @KnownBug(value = "A table that its transaction has changed is indexed only after a resume", failsWith = "resumes")
+    void soAreThoseThatTheTransactionHasInsertedInto() {
+        rig.sql("CREATE TABLE a AS SELECT 1 AS n; CREATE TABLE b AS TABLE a");
+        rig.start();
+        var _ = rig.settled();
+        long epoch = rig.epoch();
+
+        rig.sql(
+                "INSERT INTO a VALUES (2); DELETE FROM a WHERE n = 1; INSERT INTO b VALUES (2); DELETE FROM b WHERE n = 1");
+
+        rig.assertMirrored();
+        assertThat(rig.epoch() - epoch).as("resumes").isLessThan(2);
+    }
+
     @Test
     void theResumesForManyTablesDoNotAddUp() {
         stopBesideSmallTables();
@@ -119,22 +135,25 @@ class RowSearchTest extends OnEachVersion {
     @Test
     void norDoTheWaitsOfManyCommits() {
         stopBesideSmallTables();
-        long from = position();
+        long before = rig.endOfLog();
         IntStream.range(0, SMALL_TABLES).forEach(n -> rig.sql("DELETE FROM t%d WHERE n = 2".formatted(n)));
-        long to = position();
+        long after = rig.endOfLog();
 
         rig.startCapture();
 
         rig.assertMirrored();
+        long from = positionOf(before);
+        long to = positionOf(after);
         var metalog = Metalog.chain(rig.store, Environment.SYSTEM, rig.config().id());
-        assertThat(metalog.read(metalog.floor(), 100_000).stream()
-                        .map(entry ->
-                                MetalogEntry.decode(entry.payload()).through().value())
-                        .filter(position -> position > from && position <= to)
-                        .distinct())
+        List<Long> ends = metalog.read(metalog.floor(), 100_000).stream()
+                .map(entry -> MetalogEntry.decode(entry.payload()).through().value())
+                .distinct()
+                .toList();
+        assertThat(ends).anyMatch(end -> end <= from).anyMatch(end -> end > to);
+        assertThat(ends)
+                .filteredOn(end -> end > from && end <= to)
                 .as("the commits that ended a batch")
-                .hasSizeLessThan(SMALL_TABLES - 1)
-                .isNotEmpty();
+                .hasSizeLessThan(SMALL_TABLES - 1);
     }
 
     /** From now on, each write to the metalog takes a quarter of the time that the stream may lose. */
@@ -155,8 +174,8 @@ class RowSearchTest extends OnEachVersion {
         });
     }
 
-    private long position() {
-        return PostgresCaptureNode.positionOf(rig.endOfLog(), rig.config(), rig.store);
+    private long positionOf(long placeInLog) {
+        return PostgresCaptureNode.positionOf(placeInLog, rig.config(), rig.store);
     }
 
     /** The first is streamed, so its rows are stored ahead of its commit. */

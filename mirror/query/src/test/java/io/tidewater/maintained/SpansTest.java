@@ -16,6 +16,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -59,7 +60,7 @@ class SpansTest {
         var skipped = new AtomicLong();
         try (MirrorFollower mirror = history.follower();
                 var node = new ShapedNode(
-                        dir, mirror, new MemoryStore(), ShapedNode.eager(builds), new SkippingClock(skipped));
+                        dir, mirror, new MemoryStore(), ShapedNode.eager(builds), new StandingClock(skipped));
                 Connection kept = node.connect("live")) {
             long now = 60 * history.minute();
             List<Instant> window = List.of(Instant.ofEpochSecond(now - 3000), Instant.ofEpochSecond(now - 1000));
@@ -73,10 +74,15 @@ class SpansTest {
                 skipped.addAndGet(Duration.ofSeconds(1).toNanos());
                 return answersWithEdges.test(true);
             });
-            Eventually.until("frequent ones do not", () -> {
-                history.advance();
-                return IntStream.range(0, 100).anyMatch(_ -> answersWithEdges.test(false));
-            });
+            BooleanSupplier soonAfter = () -> {
+                skipped.addAndGet(Duration.ofMillis(10).toNanos());
+                return answersWithEdges.test(false);
+            };
+            for (int run = 0; run < 100; run++) {
+                var _ = soonAfter.getAsBoolean();
+            }
+            history.advanceRows();
+            Eventually.until("frequent ones do not", soonAfter);
             assertThat(node.shapes.problems()).isEmpty();
         }
     }

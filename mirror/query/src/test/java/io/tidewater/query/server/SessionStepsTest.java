@@ -183,6 +183,21 @@ class SessionStepsTest {
                 SELECT (SELECT i FROM r WHERE i > n LIMIT 1) FROM numbers ORDER BY n""").getLast()).isEqualTo("[2, 3, 4]");
     }
 
+    @Test
+    @KnownBug(value = "A union that is read twice is computed whole under a subquery's filter", failsWith = "57014")
+    void aLimitStopsAUnionThatIsReadTwice() throws SQLException {
+        assertThat(play("""
+                SET statement_timeout = '1s' | WITH u AS (SELECT a * b AS q FROM generate_series(1, 1000000) a, generate_series(1, 1000000) b WHERE a::int8 * b < 3
+                UNION ALL SELECT 0) SELECT q FROM u WHERE q IN (TABLE numbers) AND EXISTS (TABLE u) LIMIT 1""").getLast()).isEqualTo("[1]");
+    }
+
+    @Test
+    @KnownBug(value = "A select with GROUP BY reads its settings before its first row", failsWith = "42704")
+    void aCaseGuardsAMissingSettingInAGroupedSelect() throws SQLException {
+        eachStepGetsPostgresAnswer(
+                "SELECT CASE WHEN n > 5 THEN current_setting('a.unset') END FROM numbers GROUP BY n");
+    }
+
     /** The other side has more rows than are held back, and the first prefixes are too short. */
     @Test
     void noRowOfAUnionIsSentAheadOfAnAttemptThatFails() throws SQLException {
