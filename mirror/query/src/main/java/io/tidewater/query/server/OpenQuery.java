@@ -39,7 +39,7 @@ final class OpenQuery implements CursorRows {
 
     @Override
     public void announcePosition() {
-        runner.announce(rows.origin());
+        runner.announce(query, rows.origin());
     }
 
     @Override

@@ -148,6 +148,11 @@ final class PreparedQuery {
         return reading.translated().plan().readsOnlyNodeState();
     }
 
+    /** Also as its text was last read. */
+    boolean readsOnlyCatalog() {
+        return reading.translated().plan().readsOnlyCatalog();
+    }
+
     /** As of its last run. The protocol layer refuses a result that differs from what the client was told. */
     List<Field> fields() {
         return fields;

@@ -55,6 +55,9 @@ final class QueryPlan {
             "tidewater_view_ids",
             "tidewater_view_queries");
 
+    private static final Set<String> CATALOGS = Set.of("pg_catalog", "information_schema");
+    private static final Set<String> TELLING_POSITION = Set.of("tidewater_position", "tidewater_commit_time");
+
     private static final long BRIEF_NANOS = Duration.ofMillis(250).toNanos();
 
     private final String sql;
@@ -76,6 +79,7 @@ final class QueryPlan {
     private final Supplier<StatementForm> form;
     private final Supplier<List<String>> settingsRead = Suppliers.memoize(this::findSettings);
     private final Supplier<Boolean> acts = Suppliers.memoize(this::findActs);
+    private final Supplier<Boolean> readsOnlyCatalog = Suppliers.memoize(this::findOnlyCatalog);
     private volatile @Nullable Rights accepted;
     private volatile Optional<String> partForDuckDb = Optional.empty();
     private volatile boolean brief;
@@ -257,6 +261,18 @@ final class QueryPlan {
                 && !translation.scans().isEmpty()
                 && translation.scans().stream()
                         .allMatch(scan -> NODE_STATE.contains(scan.table().name()));
+    }
+
+    /** As the queries do that drivers send of their own accord, to learn of a result's types and columns. */
+    boolean readsOnlyCatalog() {
+        return readsOnlyCatalog.get();
+    }
+
+    private boolean findOnlyCatalog() {
+        return mirrored.isEmpty()
+                && !translation.scans().isEmpty()
+                && systemTables().map(Relation.Table::schema).allMatch(CATALOGS::contains)
+                && hostedCalls().map(Expr.Hosted::function).noneMatch(TELLING_POSITION::contains);
     }
 
     /** Whether the position and the binding decide the answer. A feed also loses its oldest rows with time. */

@@ -231,7 +231,10 @@ final class QueryRunner implements AutoCloseable {
     /** Fixes the position of a transaction that is one read. */
     void fixSnapshot(PreparedQuery query) {
         if (!query.readsOnlyNodeState()) {
-            reads.pin();
+            var _ = reads.onBehalfOf(query, () -> {
+                reads.pin();
+                return true;
+            });
         }
     }
 
@@ -276,8 +279,8 @@ final class QueryRunner implements AutoCloseable {
                 : reads.again(first.snapshot(), first.sinceNanos(), () -> run(query, parameters));
     }
 
-    void announce(QueryRows.Origin origin) {
-        if (origin.snapshot() != null) {
+    void announce(PreparedQuery query, QueryRows.Origin origin) {
+        if (origin.snapshot() != null && !query.readsOnlyCatalog()) {
             reads.reportAgain(origin.snapshot().position().value());
         }
     }
@@ -454,7 +457,7 @@ final class QueryRunner implements AutoCloseable {
             reads.catchUpWithLive();
         }
         catchUpWithViews(query);
-        T result = patiently(() -> reads.read(work, discard, query.isBrief()));
+        T result = reads.onBehalfOf(query, () -> patiently(() -> reads.read(work, discard, query.isBrief())));
         conventions.noteRead();
         return result;
     }

@@ -87,6 +87,7 @@ final class SessionReads {
 
     private Optional<ReadOptions.OwnWrite> ownWrite = Optional.empty();
     private int movesLeft;
+    private boolean reports = true;
     private @Nullable Wishes wishes;
 
     SessionReads(Mirror mirror, Database database, Client client, Environment environment, Duration retention) {
@@ -203,12 +204,12 @@ final class SessionReads {
         }
         long began = environment.nanoTime();
         Outcome<T> outcome = attempt(work, discard, early);
-        lastPosition = outcome.snapshot().position().value();
-        mark = readsPast() ? mark : lastPosition;
+        long position = outcome.snapshot().position().value();
+        mark = readsPast() ? mark : position;
         if (repeatable) {
             pinned = new Pinned(outcome.snapshot(), began, ownWrite(), wishes().asOf, wishes().maxStaleness);
         }
-        report(lastPosition);
+        report(position);
         return outcome.get();
     }
 
@@ -238,8 +239,24 @@ final class SessionReads {
     }
 
     private void report(long position) {
-        lastPosition = position;
-        client.reportParameter(POSITION, Long.toString(position));
+        if (reports) {
+            lastPosition = position;
+            client.reportParameter(POSITION, Long.toString(position));
+        }
+    }
+
+    /**
+     * A driver may ask the catalog between a result and the application's look at that result's position, so such a query
+     * leaves the reported position as it is.
+     */
+    <T> T onBehalfOf(PreparedQuery query, Supplier<T> work) {
+        boolean before = reports;
+        reports &= !query.readsOnlyCatalog();
+        try {
+            return work.get();
+        } finally {
+            reports = before;
+        }
     }
 
     /** For more rows of an earlier read. */

@@ -84,6 +84,43 @@ class ReadsTest {
                 .containsExactly("1970-01-01 00:00:02");
     }
 
+    /** The driver asks the catalog about a column or a type when the application first does. */
+    @ParameterizedTest
+    @ValueSource(strings = {"read committed", "repeatable read"})
+    void aDriversOwnLookupsLeaveThePositionOfItsResult(String isolation) throws SQLException {
+        rows(live, "SET default_transaction_isolation = '" + isolation + "'");
+        try (Statement statement = live.createStatement();
+                ResultSet result = statement.executeQuery(
+                        "SELECT n, interval '1 day', gen_random_uuid(), '{}'::jsonb, ARRAY[interval '1 day'] FROM numbers")) {
+            server.commitNumbers(20);
+
+            assertThat(result.next()).isTrue();
+            for (int column = 1; column <= result.getMetaData().getColumnCount(); column++) {
+                assertThat(result.getObject(column)).isNotNull();
+                assertThat(result.getMetaData().getColumnTypeName(column)).isNotEmpty();
+                assertThat(reportedPosition()).isEqualTo("1");
+            }
+        }
+        assertThat(rows(live, "SHOW tidewater.position")).containsExactly("1");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT count(*) FROM pg_class, numbers",
+                "SELECT count(*) FROM tidewater.tables",
+                "SELECT max(tidewater_position()) FROM pg_class",
+                "SELECT count(*) FROM pg_class WHERE EXISTS (SELECT FROM pg_type WHERE tidewater_commit_time() < now())"
+            })
+    void aQueryOfMoreThanTheCatalogReportsItsPosition(String query) throws SQLException {
+        rows(live, COUNT);
+        server.commitNumbers(20);
+
+        rows(live, query);
+
+        assertThat(reportedPosition()).isEqualTo("2");
+    }
+
     @Test
     void aRepeatableReadBlockIsFixedByItsFirstQueryAndSurvivesARollbackToASavepoint() throws SQLException {
         rows(live, "BEGIN ISOLATION LEVEL REPEATABLE READ");
