@@ -10,6 +10,8 @@
 
 **Failed try.** The first rule also took `AT TIME ZONE '…'` and `DECLARE r record` for uses of closed tables of those names, as a new tester (a model) showed.
 
-**Test.** `CompanionIT.theRowOfAClosedTableIsNotTakenForEmpty`, which failed before.
+**Second try.** Another tester (a model) found four more places: `RETURNING t` of a JSON function, `ALTER TABLE … ADD c t`, the array's name `_t` and a row's literal. They are declined too. The rule is still a list of places, since declining every use of the name would refuse columns that are named like a closed table.
+
+**Tests.** `CompanionIT.theRowOfAClosedTableIsNotTakenForEmpty` and `theRowOfAClosedTableIsDeclinedInRarePlacesToo`, which failed before.
 
 **Cost.** None.

@@ -375,7 +375,9 @@ final class RelationDeclarations {
                 if (partitioned.contains(word)
                         && text.isKeyword(start - (text.at(start - 1).isSymbol("(") ? 2 : 1), "only")) {
                     throw new Declined("ONLY leaves out the partitions of " + word);
-                } else if (unreadable.stream().anyMatch(name -> name.name().equals(word)) && text.mayBeType(index)) {
+                } else if (unreadable.stream()
+                                .anyMatch(name -> word.equals(name.name()) || word.equals("_" + name.name()))
+                        && text.mayBeType(index)) {
                     throw new Declined("it lacks the columns of " + word);
                 } else if (domainColumns.contains(word)
                         && text.at(index + 1).isSymbol("%")

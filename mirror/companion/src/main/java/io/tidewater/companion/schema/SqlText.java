@@ -55,7 +55,7 @@ public record SqlText(String sql, List<Token> tokens) {
                 : Optional.empty();
     }
 
-    /** Whether a name stands where a cast, a column or a variable of PL/pgSQL has its type. */
+    /** Whether a name stands where a cast, a row's literal, a result, a column or a variable of PL/pgSQL has its type. */
     boolean mayBeType(int index) {
         int start = qualifier(index).isPresent() ? index - 2 : index;
         Token next = at(index + 1);
@@ -63,7 +63,13 @@ public record SqlText(String sql, List<Token> tokens) {
                 || next.isSymbol("%")
                 || (isKeyword(start - 1, "as")
                         && (next.isSymbol(")") || next.isSymbol("[") || isKeyword(index + 1, "array")))
-                || ((followsVariable(start) || followsColumn(start)) && (start < index || !isBuiltIn(index)));
+                || ((followsVariable(start)
+                                || followsColumn(start)
+                                || followsAlteredColumn(start)
+                                || (next.kind() == Token.Kind.STRING
+                                        && next.text().stripLeading().startsWith("("))
+                                || isKeyword(start - 1, "returning"))
+                        && (start < index || !isBuiltIn(index)));
     }
 
     private boolean isBuiltIn(int type) {
@@ -90,6 +96,12 @@ public record SqlText(String sql, List<Token> tokens) {
                 && isName(index - 1)
                 && isName(open + 1)
                 && (isKeyword(open - 1, "as") || isName(open - 1));
+    }
+
+    /** As in {@code ADD c t} and {@code ALTER c TYPE t}. */
+    private boolean followsAlteredColumn(int index) {
+        return (isKeyword(index - 1, "type") || isKeyword(index - 2, "add", "column", "exists"))
+                && words().anyMatch(word -> isKeyword(word, "alter"));
     }
 
     private boolean isName(int index) {

@@ -322,6 +322,22 @@ class CompanionIT {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT to_jsonb(staff '(1,Ana)'), hashtext('')",
+                "SELECT to_jsonb(x), hashtext('') FROM jsonb_to_record('{\"a\": [{\"id\": 1}]}') x(a _staff)",
+                "SELECT JSON_QUERY('{\"id\": 1}'::jsonb, '$' RETURNING staff), hashtext('')",
+                "CREATE TEMP TABLE t (n int); ALTER TABLE t ADD c staff",
+                "CREATE TEMP TABLE t (n int); ALTER TABLE t ADD COLUMN IF NOT EXISTS c staff",
+                "CREATE TEMP TABLE t (n int); ALTER TABLE t ALTER n TYPE staff USING NULL"
+            })
+    void theRowOfAClosedTableIsDeclinedInRarePlacesToo(String statements) throws SQLException {
+        try (Connection tenant = DriverManager.getConnection(tenantUrl)) {
+            assertFails(tenant, statements, "0A000", "staff");
+        }
+    }
+
     @Test
     void aFunctionsVariablesFollowTheirTypes() throws SQLException {
         String call = "SELECT stock_total()";
