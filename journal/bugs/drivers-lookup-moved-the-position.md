@@ -10,6 +10,6 @@
 
 **Failed tries.** The first suspect was the passing of join values between scans, since every wrong answer came from one template with three tables. 12,000 comparisons with a join of two tables, inside `REPEATABLE READ` blocks, found nothing: a block has one position.
 
-**Test.** `ReadsTest.aDriversOwnLookupsLeaveThePositionOfItsResult`, which fails without the fix.
+**Test.** `ReadsTest.aDriversOwnLookupsLeaveThePositionOfItsResult`, which fails without the fix. With most analyses given an `interval` column, the repeated step had a wrong answer in all of three runs before the fix, and in none of six after it.
 
 **Cost.** One remembered test for each plan. A program that wants the position of a catalog query must select `tidewater_position()` in it.
