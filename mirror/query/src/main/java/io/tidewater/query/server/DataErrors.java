@@ -18,8 +18,11 @@ final class DataErrors {
 
     private DataErrors() {}
 
+    /** Class 23 is that of a domain's constraints. */
     static boolean include(PgException error) {
-        return error.code().startsWith("22") || error.state() == SqlState.CARDINALITY_VIOLATION;
+        return error.code().startsWith("22")
+                || error.code().startsWith("23")
+                || error.state() == SqlState.CARDINALITY_VIOLATION;
     }
 
     /** The error, which {@linkplain #isDoubted is doubted} if PostgreSQL might answer in its place. */

@@ -9,7 +9,7 @@ CREATE EXTENSION dblink;
 CREATE TYPE mood AS ENUM ('sad', 'fine', 'glad');
 CREATE TYPE place AS (city text, zip int);
 CREATE TYPE span AS RANGE (subtype = float8);
-CREATE DOMAIN share AS numeric(5, 2) CHECK (VALUE BETWEEN 0 AND 100);
+CREATE DOMAIN share AS numeric(5, 2) CHECK (VALUE BETWEEN 0 AND 100); CREATE DOMAIN positive AS int NOT NULL CHECK (VALUE > 0);
 CREATE COLLATION caseless (provider = icu, locale = 'und-u-ks-level2', deterministic = false);
 CREATE SEQUENCE invoice;
 CREATE TABLE customers (id int PRIMARY KEY, name varchar(20), email citext, mood mood, home place, tags hstore, path ltree, attrs jsonb, bio text, words tsvector, nick text COLLATE caseless, twice int GENERATED ALWAYS AS (id * 2) STORED, moods mood[]);

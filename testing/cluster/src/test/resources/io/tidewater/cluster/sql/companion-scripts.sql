@@ -81,3 +81,4 @@ SELECT (SELECT max(place) FROM drifts WHERE place < id), count(*) FROM tides WHE
 SELECT id, count(*) FROM low_tides t GROUP BY EXISTS (SELECT FROM drifts d WHERE d.place = t.id)
 SET search_path = public, ext ;; SELECT round(earth_distance(ll_to_earth(id, 0), ll_to_earth(0, 0))) FROM customers ORDER BY 1
 SET app.x = 7 ;; SELECT told('app.x'), told('app.y')
+PREPARE optional(text) AS SELECT count(*) FROM customers WHERE $1 = '' OR id = $1::positive ;; EXECUTE optional('') ;; EXECUTE optional('1') ;; EXECUTE optional('0') ;; SELECT count(*) FROM customers WHERE name ~ '^[0-9]+$' AND name::positive > 5
