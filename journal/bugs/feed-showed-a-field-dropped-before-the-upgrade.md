@@ -12,8 +12,14 @@
 
 **Cost.** Such values are withheld even if the field went long before. A reader of such a column who is behind at the upgrade must leave it out, or read the table again. New mirrors and other columns are not touched.
 
-**What stays.** The mark goes if the column takes another type, such as `text`, or with `postgres uninstall`.
-
 **Test.** `FeedTest.entriesFromBeforeAnUpgradeAreWithheldWhereATypeHasLostAField`.
 
-**Two more cases stay open,** as a new tester (a model) showed with the real 0.5.0. `Exactness.flaws` spares a `delete`, though it carries the key. And a definition from before the upgrade, which `as_of` can reach, lacks the mark. No fix was tried, and they have no test, since they need an older release to write the feed.
+**Four more cases,** two of which a new tester (a model) showed with the real 0.5.0: the key of a `delete`, `as_of` a position before the upgrade, a change of type, and an uninstall. The mark was only on the present column, and its absence meant trust.
+
+**Now absence means doubt** (`DroppedFields`). Every column that holds a composite has a mark, which stays with its values through a change of type or a new copy. Values that were left behind without one are withheld if they look like a row. A past definition without one counts only if the present has the very column, with no doubt on it. Deletes are no longer spared.
+
+**Not chosen.** Taking the time of every install for the mark is shorter, but a new mirror would then depend on two clocks agreeing.
+
+**Cost.** A composite that never lost a field is withheld too if 0.5.0 retyped its column, or if the upgrade began with a new copy. So is an open range that 0.5.0 retyped, if it has no codec. The tester's script has to wait for capture's description, which came 0.2 s after its first commit.
+
+**Tests.** `DroppedFieldsTest` and `FeedHistoryIT.thePastOfAnEarlierReleaseShowsNoFieldThatMayHaveBeenDropped` stand in for 0.5.0 by taking the mark out of the description. All four cases were also run on clusters upgraded from the real 0.5.0.

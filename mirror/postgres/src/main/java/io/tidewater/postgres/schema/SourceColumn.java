@@ -47,6 +47,10 @@ public record SourceColumn(
         return isTimestamp() ? !now.isTimestamp() : dataType().base() == PgType.NUMERIC && now.type != type;
     }
 
+    boolean holdsComposite() {
+        return !spelledBy.isEmpty() && !typeName.startsWith("enum(");
+    }
+
     public boolean isEnum() {
         return typeName.startsWith("enum ") || (typeName.startsWith("enum(") && !typeName.endsWith("[]"));
     }

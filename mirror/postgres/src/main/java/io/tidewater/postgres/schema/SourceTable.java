@@ -126,7 +126,7 @@ public record SourceTable(
     /** Whether a composite type, at any depth of one of its columns, has lost a field by a later description. */
     boolean losesFieldOf(int column, SourceTable later) {
         return column(column).stream()
-                .filter(it -> !it.typeName().startsWith("enum("))
+                .filter(SourceColumn::holdsComposite)
                 .flatMap(it -> it.spelledBy().stream())
                 .anyMatch(oid -> fieldsOf(oid)
                         .flatMap(had -> later.fieldsOf(oid).filter(has -> !has.containsAll(had)))

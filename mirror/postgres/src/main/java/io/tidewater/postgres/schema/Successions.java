@@ -6,6 +6,7 @@ import io.tidewater.table.access.Grants;
 import io.tidewater.table.schema.Column;
 import io.tidewater.table.schema.ColumnType;
 import io.tidewater.table.schema.Conversion;
+import io.tidewater.table.schema.DroppedFields;
 import io.tidewater.table.schema.FormerColumn;
 import io.tidewater.table.schema.FormerLabels;
 import io.tidewater.table.schema.PgTypes;
@@ -70,6 +71,9 @@ final class Successions {
             for (SourceColumn source : now.source().columns()) {
                 Column column = now.columnOf(source);
                 find(column)
+                        .map(old -> DroppedFields.isMarked(column) && !DroppedFields.isMarked(old)
+                                ? DroppedFields.marked(old, DroppedFields.ALWAYS)
+                                : old)
                         .map(old -> (old.type().equals(column.type())
                                                 || SchemaPlanner.widens(old.type(), column.type()))
                                         && !table.source().losesFieldOf(Column.place(old.id()), now.source())
@@ -120,7 +124,15 @@ final class Successions {
                         .map(Successions::withCodec)
                         .orElse(DataType.of(PgType.TEXT))
                 : PgTypes.of(old.type());
-        return new FormerColumn(old, new Conversion(from, withCodec(source), zone), successor);
+        boolean hasNoFields = old.type().kind() == ColumnType.Kind.OTHER
+                && table.source()
+                        .column(Column.place(old.id()))
+                        .filter(it -> !it.holdsComposite())
+                        .isPresent();
+        return new FormerColumn(
+                hasNoFields ? DroppedFields.marked(old, DroppedFields.NEVER) : old,
+                new Conversion(from, withCodec(source), zone),
+                successor);
     }
 
     private static DataType withCodec(SourceColumn column) {

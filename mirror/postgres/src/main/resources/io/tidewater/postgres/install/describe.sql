@@ -118,8 +118,8 @@ BEGIN RETURN (
       -- The mirror's own types hold the lengths of strings.
       'modifier', CASE WHEN under.typmod >= 0 AND t.oid < 16384 AND t.oid NOT IN (1042, 1043) THEN under.typmod::text END,
       'domain', CASE WHEN t.oid <> a.atttypid THEN 'true' END,
-      'dropped_fields_before', CASE WHEN EXISTS (SELECT FROM pg_attribute WHERE attrelid = ANY (spelled_by::oid[]) AND attisdropped)
-        THEN @mirror@.fields_watched() ->> 'since' END,
+      'dropped_fields_before', (SELECT CASE WHEN bool_or(attisdropped) THEN coalesce(@mirror@.fields_watched() ->> 'since', '0')
+        WHEN count(*) > 0 THEN '0' END FROM pg_attribute WHERE attrelid = ANY (spelled_by::oid[])),
       'catalog', nullif(json_strip_nulls(json_build_object('attndims', nullif(a.attndims, 0)::text, 'atthasdef', nullif(a.atthasdef, false)::text,
         'attidentity', nullif(a.attidentity, ''), 'attstorage', nullif(a.attstorage, t.typstorage), 'attcompression', nullif(a.attcompression, ''),
         'attstattarget', nullif(a.attstattarget, -1)::text, 'attislocal', nullif(a.attislocal, true)::text, 'attinhcount', nullif(a.attinhcount, 0)::text))::text, '{}'))),

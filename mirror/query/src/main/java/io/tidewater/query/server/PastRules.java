@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import io.tidewater.base.Position;
 import io.tidewater.dialect.AccessBasis;
+import io.tidewater.dialect.type.SqlType;
 import io.tidewater.pgsql.PgException;
 import io.tidewater.pgsql.SqlState;
 import io.tidewater.pgsql.codec.Codecs;
@@ -11,8 +12,10 @@ import io.tidewater.pgsql.settings.SettingDefinition;
 import io.tidewater.pgsql.type.DataType;
 import io.tidewater.pgsql.type.Datum;
 import io.tidewater.pgsql.type.PgType;
+import io.tidewater.pgsql.type.UserType;
 import io.tidewater.query.system.Redefinitions;
 import io.tidewater.query.system.RelationNamespace;
+import io.tidewater.scan.ScanRequest;
 import io.tidewater.scan.snapshot.AsOf;
 import io.tidewater.scan.snapshot.Snapshot;
 import io.tidewater.table.access.PresentTables;
@@ -20,6 +23,9 @@ import io.tidewater.table.access.Rights;
 import io.tidewater.table.access.SourceAccess;
 import io.tidewater.table.schema.Attributes;
 import io.tidewater.table.schema.ChoiceMarks;
+import io.tidewater.table.schema.Column;
+import io.tidewater.table.schema.DroppedFields;
+import io.tidewater.table.schema.SourceType;
 import io.tidewater.table.schema.TableSchema;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
@@ -69,6 +75,38 @@ final class PastRules {
                 && !SourceAccess.identityIn(past.database()).equals(SourceAccess.identityIn(present.database()))) {
             throw refusal("the source has been restored or reloaded since, and its exclusions chosen anew");
         }
+        for (int index = 0; index < query.requests().size(); index++) {
+            if (query.requests().get(index).feed()) {
+                checkFields(query.plan().tableOfRequest(index), query.requests().get(index), past, present);
+            }
+        }
+    }
+
+    /** What an earlier release described is trusted only if the present has the very column, and no doubt about it. */
+    private static void checkFields(TableSchema then, ScanRequest request, Snapshot past, Snapshot present) {
+        for (Column column : then.columns()) {
+            if (request.uses(column.id())
+                    && !DroppedFields.isMarked(column)
+                    && mayHaveFields(column, past.database())
+                    && present.tables().stream()
+                            .filter(now -> now.id() == then.id())
+                            .flatMap(now -> now.columns().stream())
+                            .noneMatch(now -> now.id() == column.id()
+                                    && DroppedFields.before(now, _ -> Optional.empty()) == DroppedFields.NEVER)) {
+                throw new PgException(
+                        SqlState.DATA_EXCEPTION,
+                        "at this position the feed of \"%s\" is from an earlier release, and may have a dropped field in column \"%s\". Leave that out"
+                                .formatted(then.name(), column.name()));
+            }
+        }
+    }
+
+    private static boolean mayHaveFields(Column column, Attributes database) {
+        return SqlType.of(column.type()).scalar().identity() instanceof UserType type
+                && !type.isEnum()
+                && SourceType.of(database, type)
+                        .filter(described -> "b".equals(described.catalog().get("typtype")))
+                        .isEmpty();
     }
 
     /** Like a policy, what lends rows may decide only by the row itself. */

@@ -20,6 +20,8 @@ import io.tidewater.table.metalog.Segment;
 import io.tidewater.table.schema.Attributes;
 import io.tidewater.table.schema.ClockFall;
 import io.tidewater.table.schema.Column;
+import io.tidewater.table.schema.DroppedFields;
+import io.tidewater.table.schema.FormerColumn;
 import io.tidewater.table.schema.SkippedPositions;
 import io.tidewater.table.schema.TableSchema;
 import io.tidewater.table.schema.TimeBreak;
@@ -185,7 +187,7 @@ public final class FeedChecks {
         List<Column> used = table.columns().stream()
                 .filter(column -> request.uses(column.id()))
                 .filter(column -> !feed.past().inherited().isEmpty()
-                        || Exactness.droppedFieldsBefore(column).isPresent()
+                        || DroppedFields.before(column, FormerColumn::of) > DroppedFields.NEVER
                         || (column.id() >= Column.ID_STEP && !column.equals(TableSchema.ROW_ID)))
                 .toList();
         if (used.isEmpty()) {

@@ -74,7 +74,8 @@ public record FormerColumn(Column column, Conversion conversion, Column successo
 
     /** The attributes of a column's next version under the same id. */
     public static Attributes keptIn(Attributes next, Column column) {
-        return next.withTopic(TOPIC, column.attributes().topic(TOPIC));
+        return DroppedFields.keptIn(next, column)
+                .withTopic(TOPIC, column.attributes().topic(TOPIC));
     }
 
     /** The successor under an id, with this column as its former one, and the equal of its default. */

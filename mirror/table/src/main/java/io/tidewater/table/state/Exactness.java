@@ -8,6 +8,8 @@ import io.tidewater.table.parquet.DataFile;
 import io.tidewater.table.parquet.FileIndex;
 import io.tidewater.table.row.Operation;
 import io.tidewater.table.schema.Column;
+import io.tidewater.table.schema.DroppedFields;
+import io.tidewater.table.schema.FormerColumn;
 import io.tidewater.table.schema.Predecessor;
 import io.tidewater.table.schema.TableSchema;
 import io.tidewater.table.schema.Value;
@@ -23,7 +25,6 @@ import java.util.stream.IntStream;
 
 /** Finds the entries of one of a feed's files that the table's present columns cannot show. They would read as null. */
 public record Exactness(TableSchema table, Descent descent, Segment segment) {
-    private static final String DROPPED_FIELDS = "dropped_fields_before";
 
     /**
      * @param rows tests those of the row group
@@ -39,19 +40,19 @@ public record Exactness(TableSchema table, Descent descent, Segment segment) {
                         || file().asStored(resolved).id() != resolved.id()
                         || file().strands(resolved)
                         || !descent.keepsKey(table)
-                        || mayHaveDroppedFields(column));
+                        || mayHaveDroppedFields(resolved));
     }
 
-    /** The time before which the column's values may have a field that an earlier release saw dropped. */
-    public static Optional<Long> droppedFieldsBefore(Column column) {
-        return column.attributes().get(DROPPED_FIELDS).map(Long::valueOf);
+    private long droppedFieldsBefore(Column resolved) {
+        return DroppedFields.before(
+                resolved, column -> file().has(column) ? Optional.empty() : FormerColumn.of(column));
     }
 
-    private boolean mayHaveDroppedFields(Column column) {
-        return droppedFieldsBefore(column)
-                .filter(time -> !(segment.stats(ChangeColumns.COMMIT_TIME).min() instanceof Value.OfLong(long first))
-                        || first < time)
-                .isPresent();
+    private boolean mayHaveDroppedFields(Column resolved) {
+        long before = droppedFieldsBefore(resolved);
+        return before > DroppedFields.NEVER
+                && (!(segment.stats(ChangeColumns.COMMIT_TIME).min() instanceof Value.OfLong(long first))
+                        || first < before);
     }
 
     private DataFile file() {
@@ -84,12 +85,11 @@ public record Exactness(TableSchema table, Descent descent, Segment segment) {
                     "has a value in column \"%s\" that the column's new type cannot hold exactly"
                             .formatted(column.name())));
         }
-        if (mayHaveDroppedFields(column)) {
-            long before = droppedFieldsBefore(column).orElseThrow();
+        if (mayHaveDroppedFields(resolved) && group.apply(stored) instanceof BytesVector had) {
+            long before = droppedFieldsBefore(resolved);
             var times = (LongVector) group.apply(segment.resolve(ChangeColumns.COMMIT_TIME));
-            ColumnVector shown = group.apply(resolved);
             flaws.add(new Flaw(
-                    isDelete.negate().and(row -> times.get(row) < before && !shown.isNull(row)),
+                    row -> times.get(row) < before && !had.isNull(row) && DroppedFields.mayBeIn(had.text(row)),
                     "is from an earlier release, and may have a dropped field in column \"%s\""
                             .formatted(column.name())));
         }

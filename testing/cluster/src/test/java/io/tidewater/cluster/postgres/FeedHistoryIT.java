@@ -4,6 +4,7 @@ import static io.tidewater.cluster.TestCluster.rows;
 import static io.tidewater.cluster.TestCluster.update;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidewater.cluster.TestCluster;
 import io.tidewater.testkit.Eventually;
@@ -98,6 +99,31 @@ class FeedHistoryIT {
                 print(feed.scan("_position > %d and _op = 'insert'", ("c",)).to_arrow().to_pylist())
                 try: feed.scan().to_arrow()
                 except Exception: print("refused")""".formatted(retyped))).isEqualTo("[{'c': 12}]\nrefused");
+    }
+
+    /** Up to 0.5.0, a column's description did not say whether its type had lost a field. */
+    @Test
+    void thePastOfAnEarlierReleaseShowsNoFieldThatMayHaveBeenDropped() throws SQLException {
+        String rename = """
+                DO $$ BEGIN
+                  EXECUTE (SELECT replace(pg_get_functiondef(oid), '%s', '%s') FROM pg_proc WHERE proname = 'describe_column');
+                END $$""";
+        change(rename.formatted("dropped_fields_before", "unknown_then"), """
+                CREATE TYPE card AS (holder int); CREATE TYPE tier AS ENUM ('gold');
+                CREATE TABLE cards (id int PRIMARY KEY, kept card, retyped card[], t tier); INSERT INTO cards VALUES (1, '(1)', '{(1)}', 'gold')""");
+        long earlier = position();
+        change(rename.formatted("unknown_then", "dropped_fields_before"), "ALTER TABLE cards ADD note text");
+        long later = position();
+        change("ALTER TABLE cards ALTER retyped TYPE text, ALTER t TYPE text");
+
+        try (Connection live = cluster.mirror("live")) {
+            update(live, "SET tidewater.as_of = " + earlier);
+            assertThatThrownBy(() -> rows(live, "SELECT retyped FROM \"cards$changes\""))
+                    .hasMessageContaining("may have a dropped field");
+            assertThat(rows(live, "SELECT kept, t FROM \"cards$changes\"")).containsOnly("(1)|gold");
+            update(live, "SET tidewater.as_of = " + later);
+            assertThat(rows(live, "SELECT retyped FROM \"cards$changes\"")).containsOnly("{(1)}");
+        }
     }
 
     @Test
