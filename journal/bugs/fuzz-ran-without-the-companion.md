@@ -9,4 +9,7 @@ The judge excuses an overflow only in a query that the mirror had refused and th
 
 **Tried first.** One run with the companion on. Its retry of a failed statement then hid errors of the dialect, and the excuse held for any query.
 
+**The time limit** was then doubled, for both passes together. A model that did not write that judged it an easing, since the first pass could take nearly twice as long.
+The annotation also overrode the limit that `scripts/fuzz` lifts. Each pass is now a test of its own, under the usual limit.
+
 **Test.** `FuzzIT`, with the same seeds, and `JudgeTest.onlyASumInTheCompanionMayOverflowInTheOrderOfTheKey`.

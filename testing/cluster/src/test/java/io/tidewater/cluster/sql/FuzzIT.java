@@ -17,11 +17,14 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Generated queries get PostgreSQL's answers from a running cluster. {@code scripts/fuzz} runs other seeds. */
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class FuzzIT {
     private static final String LOCALE = System.getProperty("fuzz.locale", "C");
     private static final List<Campaign> CAMPAIGNS = System.getProperty("fuzz.kind") == null
@@ -30,6 +33,9 @@ class FuzzIT {
 
     /** The companion would answer what the dialect refuses or fails on, and so hide both. */
     private static final List<String> OPTIONS = List.of("--query-nodes=1", "--set=companion.programs=off");
+
+    /** The queries that got no equal rows without the companion. */
+    private static final List<Campaign> RESTS = new ArrayList<>();
 
     private static Campaign campaign(String kind, long queries) {
         return new Campaign(
@@ -40,26 +46,29 @@ class FuzzIT {
     }
 
     @Test
-    @Timeout(1200) // The usual 600 s for each of its two passes.
+    @Order(1)
     void noGeneratedQueryGetsAnotherAnswer(@TempDir Path folder) throws Exception {
         MirroredPostgres.with(folder, LOCALE, OPTIONS, Samples::create, Samples::change, both -> {
             for (QueryExecutor executor : QueryExecutor.values()) {
                 knownCasesAgree(both, executor);
             }
-            List<Campaign> rests = new ArrayList<>();
             for (Campaign campaign : CAMPAIGNS) {
                 Report report = assertNoDifference(both, campaign, "fuzz.txt");
                 // Single seeds are run to reproduce a finding, and may well be refused.
                 assertThat((long) report.count(Outcome.EQUAL))
                         .as("%s", report)
                         .isGreaterThanOrEqualTo(campaign.queries() / 100 * 70 * QueryExecutor.values().length);
-                rests.add(campaign.restOf(report));
+                RESTS.add(campaign.restOf(report));
             }
+        });
+    }
 
-            // As it ships. Only a statement that has failed can reach the companion.
-            both.cluster().run("down").succeeded();
-            both.cluster().run("up", "--set=companion.programs=auto").succeeded();
-            for (Campaign rest : rests) {
+    /** As it ships. Only a statement that has failed can reach the companion. */
+    @Test
+    @Order(2)
+    void norDoesOneThatIsLeftToTheCompanion(@TempDir Path folder) throws Exception {
+        MirroredPostgres.with(folder, LOCALE, Samples::create, Samples::change, both -> {
+            for (Campaign rest : RESTS) {
                 assertNoDifference(both, rest, "fuzz-with-companion.txt");
             }
             if (System.getProperty("fuzz.queries") == null) {
