@@ -278,6 +278,8 @@ class CompanionIT {
     @CsvSource(delimiter = '|', textBlock = """
             SELECT open_report()                  | cursor
             SELECT is_weight(-1)                  | domain
+            SELECT as_viewed()                    | domain
+            SELECT as_sorted()                    | domain
             SELECT n FROM surnames() n ORDER BY n | collation
             """)
     void aFunctionThatWouldDifferIsRefused(String query, String reason) throws SQLException {
@@ -287,9 +289,9 @@ class CompanionIT {
     }
 
     @Test
-    @KnownBug(value = "A column has only the type under its domain in the companion", failsWith = "as_weight")
-    void aVariableOfAColumnsTypeHasItsDomainsChecks() throws SQLException {
-        compare("SELECT as_weight(-1)", TestPostgres.USER, cluster.addresses().mirrorJdbcUrl("live", 0), "");
+    @KnownBug(value = "A column has only the type under its domain in the companion", failsWith = "as_parcel")
+    void aRowOfATableHasItsDomainsChecks() throws SQLException {
+        compare("SELECT as_parcel(-1)", TestPostgres.USER, cluster.addresses().mirrorJdbcUrl("live", 0), "");
     }
 
     @Test
