@@ -15,6 +15,7 @@ import io.tidewater.base.NodeReport;
 import io.tidewater.base.Position;
 import io.tidewater.base.RetryPolicy;
 import io.tidewater.base.Role;
+import io.tidewater.base.SeenByQueryNodes;
 import io.tidewater.base.Settings;
 import io.tidewater.follow.ConfirmedSnapshot.Served;
 import io.tidewater.follow.HeadCheck.NoAnswerException;
@@ -53,6 +54,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.Executors;
 import java.util.function.IntSupplier;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -92,6 +94,9 @@ public final class MirrorFollower implements Mirror, AutoCloseable {
     private final Map<String, String> failures = new ConcurrentSkipListMap<>();
     private final List<Thread> threads = new ArrayList<>();
     private volatile boolean closed;
+    private LongSupplier seenByPeers = () -> 0;
+    /** The highest of those that the store's head has been compared with. */
+    private long compared;
 
     /** One that reads by the store's head alone, and so is in no order with query nodes. */
     public MirrorFollower(Environment environment, ObjectStore store, UUID mirror, FollowerOptions options) {
@@ -143,6 +148,9 @@ public final class MirrorFollower implements Mirror, AutoCloseable {
                 new Position(new HighestPosition(context).value()),
                 new Position(HighestPosition.applied(context).value()),
                 context.config());
+        if (peering.hasPeers) {
+            mirror.askPeers(new SeenByQueryNodes(context.config()));
+        }
         mirror.register(context.metrics());
         port.serve(mirror::answer);
         Duration purgeWithin = context.get(Settings.TABLES_PURGE_WITHIN);
@@ -161,9 +169,36 @@ public final class MirrorFollower implements Mirror, AutoCloseable {
         }
     }
 
+    /** This node's folder may be new, or as old as the bucket. A peer that is down must not keep it from starting. */
+    private void askPeers(SeenByQueryNodes peers) {
+        var _ = environment.await(peers.ask(), REQUESTS_PERIOD);
+        compareWith(peers::highestPosition);
+        loop("ask what the query nodes have seen", () -> {
+            environment.sleep(MAX_IDLE_PERIOD);
+            var _ = environment.await(peers.ask(), ProvenReads.LIMIT);
+        });
+    }
+
+    /** @param seen gives the highest position that a peer is known to have seen published */
+    void compareWith(LongSupplier seen) {
+        seenByPeers = seen;
+    }
+
+    /** Only a head that was read after a peer's answer can show that the bucket is behind it. */
+    private void followMetalog(Duration period) {
+        long seen = seenByPeers.getAsLong();
+        follower.followMetalog(seen > compared ? Duration.ZERO : period);
+        if (seen > compared) {
+            follower.timeline().filter(now -> !now.isFull()).ifPresent(now -> {
+                follower.restoreGuard().compare(now.history(), new Position(seen));
+                compared = seen;
+            });
+        }
+    }
+
     public MirrorFollower startThreads() {
         loop("follow the metalog", () -> {
-            follower.followMetalog(isClient() ? CLIENT_PERIOD : idlePeriod);
+            followMetalog(isClient() ? CLIENT_PERIOD : idlePeriod);
             environment.sleep(idlePeriod);
         });
         loop("follow the version log", () -> {
@@ -260,7 +295,7 @@ public final class MirrorFollower implements Mirror, AutoCloseable {
     public void step() {
         try {
             try {
-                follower.followMetalog(isClient() ? CLIENT_PERIOD : Duration.ZERO);
+                followMetalog(isClient() ? CLIENT_PERIOD : Duration.ZERO);
                 follower.fetchBatches();
                 follower.warmBatches();
             } finally {

@@ -66,6 +66,15 @@ final class RestoreGuard {
         observe(history);
     }
 
+    /** To be called with a history that was read to the store's head after a peer had seen that position. */
+    synchronized void compare(History history, Position seen) {
+        if (history.end(history.headBatch()).position().isBefore(seen)) {
+            remembered = Comparators.max(remembered, seen);
+            isBehind = true;
+            observe(history);
+        }
+    }
+
     /** To be called with each history before anything is served from it. */
     synchronized void observe(History history) {
         Position head = history.end(history.headBatch()).position();

@@ -17,6 +17,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A query node that starts once capture has passed a restore, and before apply has. */
 class LateNodeTest {
@@ -56,6 +57,35 @@ class LateNodeTest {
         skip();
         node.step();
 
+        assertThat(position(Database.APPLIED)).isEqualTo(backup);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void refusesABucketThatIsBehindWhatAPeerHasSeen(boolean answersLate) {
+        if (answersLate) {
+            node.step();
+        }
+        node.compareWith(() -> backup + 10);
+        node.step();
+
+        for (Database database : Database.values()) {
+            assertThatThrownBy(() -> position(database)).hasMessageContaining("gone back");
+        }
+        skip();
+        node.step();
+        assertThat(position(Database.LIVE)).isEqualTo(written.position());
+        assertOpensWithApply();
+    }
+
+    @Test
+    void servesABucketThoughAPeerSawItsHeadFirst() {
+        node.step();
+        written.publish(0);
+        node.compareWith(written::position);
+        node.step();
+
+        assertThat(position(Database.LIVE)).isEqualTo(written.position());
         assertThat(position(Database.APPLIED)).isEqualTo(backup);
     }
 

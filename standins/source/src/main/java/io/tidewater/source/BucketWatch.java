@@ -2,6 +2,7 @@ package io.tidewater.source;
 
 import io.tidewater.base.Environment;
 import io.tidewater.base.NodeContext;
+import io.tidewater.base.SeenByQueryNodes;
 import io.tidewater.objects.ObjectStore;
 import io.tidewater.table.state.LogFit;
 import io.tidewater.table.state.LostTables;
@@ -27,7 +28,7 @@ final class BucketWatch {
     private final Environment environment;
     private final ObjectStore store;
     private final UUID mirror;
-    private final Readers readers;
+    private final SeenByQueryNodes readers;
 
     /** They are looked at once in a process's life, since a restore restarts every node. */
     private final AtomicReference<Logs> logs = new AtomicReference<>(Logs.UNSEEN);
@@ -40,7 +41,7 @@ final class BucketWatch {
         this.environment = context.environment();
         this.store = store;
         mirror = context.config().id();
-        readers = new Readers(context.config());
+        readers = new SeenByQueryNodes(context.config());
         dueNanos = environment.nanoTime();
     }
 
@@ -54,7 +55,7 @@ final class BucketWatch {
 
     private void look() {
         try {
-            readers.ask();
+            var _ = readers.ask();
             lostTables = Set.copyOf(new LostTables(environment, store).stillLost());
             if (logs.get() == Logs.UNSEEN) {
                 boolean fit = new LogFit(environment, store, mirror).misfit().isEmpty();

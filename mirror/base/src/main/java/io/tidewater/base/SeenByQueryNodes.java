@@ -1,0 +1,37 @@
+package io.tidewater.base;
+
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.LongAccumulator;
+
+/** Asks the query nodes for their {@link HighestPosition}. A restore restarts every node, so each need answer only once. */
+public final class SeenByQueryNodes {
+    private final AdminClient admin;
+    private final Set<NodeSpec> silent = ConcurrentHashMap.newKeySet();
+    private final LongAccumulator highest = new LongAccumulator(Math::max, 0);
+
+    public SeenByQueryNodes(ClusterConfig config) {
+        admin = new AdminClient(config);
+        silent.addAll(config.nodes(Role.QUERY));
+    }
+
+    /** Asks those that have yet to answer, and does not wait. */
+    public CompletableFuture<Void> ask() {
+        return CompletableFuture.allOf(silent.stream().map(this::ask).toArray(CompletableFuture<?>[]::new));
+    }
+
+    private CompletableFuture<Void> ask(NodeSpec node) {
+        return admin.ask(node).thenAccept(answer -> {
+            Number seen = answer.gauges().get(Gauges.HIGHEST_POSITION);
+            if (seen != null) {
+                highest.accumulate(seen.longValue());
+                silent.remove(node);
+            }
+        });
+    }
+
+    public long highestPosition() {
+        return highest.get();
+    }
+}
