@@ -67,8 +67,9 @@ final class Domains {
             Attributes database, long oid, Map<Integer, CatalogColumn> columns, String name) {
         return ColumnDomain.of(database, oid).stream()
                 .filter(domain -> domain.held().isEmpty()
-                        && columns.get(domain.columnId()) instanceof CatalogColumn column
-                        && column.name().equals(name))
+                        && Optional.ofNullable(columns.get(domain.columnId()))
+                                .filter(column -> column.name().equals(name))
+                                .isPresent())
                 .map(domain -> new Relation.Name(domain.namespace(), domain.name()))
                 .findFirst();
     }
