@@ -10,4 +10,4 @@
 
 **Tests.** `FeedHistoryIT.theFeedOfATableThatGotItsKeyInItsFirstTransactionStartsAtZero`, and `FeedTest.onlyTheCommitThatCreatesATableComesBeforeItsFeed` for the limit.
 
-**Still open,** as a new tester (a model) showed: an update in the next commit, before the copy has ended, still gives `72000`. `FoldedChanges.endTransaction` forgets that the table is new. No fix was tried, and it has no test.
+**A second form,** which a new tester (a model) showed: an update in the next commit, before the copy had ended, still gave `72000`. `FoldedChanges.endTransaction` forgot that the table was new. A table that its first commit leaves to a copy now counts as never open, like one from `CREATE TABLE AS`. The cost is that it shares [their open bug](first-copy-folds-changes-in-silence.md). The test is `FeedTest.aTableThatItsFirstCommitClosesCanBeReadFromZeroWhateverItsCopyFolds`.

@@ -360,6 +360,46 @@ class FeedTest extends OnEachVersion {
         assertMissed(rig.assertMirrored(), "t", 0);
     }
 
+    /** Capture is away, so that the copy cannot end before the update. */
+    @Test
+    void aTableThatItsFirstCommitClosesCanBeReadFromZeroWhateverItsCopyFolds() throws IOException {
+        rig.start();
+        long before = rig.settled().position().value();
+        rig.stopCapture();
+
+        rig.sql(
+                "CREATE TABLE t (id int, v int); INSERT INTO t VALUES (1, 1); ALTER TABLE t ADD PRIMARY KEY (id)",
+                "UPDATE t SET v = 2");
+        rig.startCapture();
+
+        Snapshot mirror = rig.assertMirrored();
+        assertThat(FeedReplay.countAfter(mirror, MirrorRig.table(mirror, "t"), 0))
+                .isPositive();
+        FeedReplay.assertLeadsToTable(mirror, MirrorRig.table(mirror, "t"));
+        assertMissed(mirror, "t", before);
+    }
+
+    /** A reader who is still at 0 shares this gap with those who go by time or through Iceberg. */
+    @Test
+    void aReaderIsToldOfWhatANewTableLosesOnceItHasTakenTheReadersName() throws IOException {
+        rig.sql("CREATE TABLE t (id int PRIMARY KEY); CREATE TABLE u (id int PRIMARY KEY)");
+        rig.start();
+        rig.settled();
+        rig.stopCapture();
+
+        rig.sql("CREATE TABLE next AS SELECT 1 AS id");
+        rig.sql(
+                "CREATE TABLE ready AS SELECT 1 AS id; UPDATE ready SET id = 2; DROP TABLE u; ALTER TABLE ready RENAME TO u");
+        rig.sql("DROP TABLE t; ALTER TABLE next RENAME TO t", "INSERT INTO t VALUES (7); DELETE FROM t WHERE id = 7");
+        rig.startCapture();
+
+        Snapshot mirror = rig.assertMirrored();
+        assertMissed(mirror, "t", 0);
+        assertThat(FeedReplay.countAfter(mirror, MirrorRig.table(mirror, "u"), 0))
+                .as("it lost nothing under that name")
+                .isEqualTo(2);
+    }
+
     /** The table joins with a row, so its copy starts after the commit. */
     @Test
     @KnownBug(value = "Changes are dropped until a table's first copy starts", failsWith = "the row that came and went")

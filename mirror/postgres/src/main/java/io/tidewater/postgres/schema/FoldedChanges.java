@@ -58,7 +58,11 @@ public final class FoldedChanges {
         return stored.withTopic(STORED_GAPS, Attributes.NONE);
     }
 
-    void endTransaction() {
+    /** A table that its own first commit leaves to a copy has never been open either. */
+    void endTransaction(MirrorCatalog catalog) {
+        newborn.forEach((oid, born) -> catalog.find(oid)
+                .filter(table -> catalog.isCopying(table) && born.hasNameOf(table.source()))
+                .ifPresent(_ -> neverOpen.add(oid)));
         newborn.clear();
         lateToBegin.clear();
     }
@@ -129,6 +133,11 @@ public final class FoldedChanges {
         } else if (!hadFeed) {
             neverOpen.add(oid);
         }
+    }
+
+    /** From now on, the readers of another table's feed are its own. */
+    void takeUsedName(long oid) {
+        neverOpen.remove(oid);
     }
 
     /** Its copy has ended or been given up, or it is about to be dropped. */

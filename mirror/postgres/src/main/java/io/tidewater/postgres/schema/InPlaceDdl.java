@@ -140,7 +140,7 @@ public final class InPlaceDdl {
         respellings
                 .staleTables(catalog)
                 .forEach(table -> catalog.copyAgain(table, "its description missed a change of a type"));
-        catalog.folded().endTransaction();
+        catalog.folded().endTransaction(catalog);
         asFound.clear();
         leftStamps.clear();
         setAside.clear();
@@ -260,6 +260,9 @@ public final class InPlaceDdl {
         known(notice)
                 .filter(table -> usurps && table.id() == before.id())
                 .ifPresent(table -> restartFeed(table, notice));
+        if (usurps) {
+            catalog.folded().takeUsedName(notice.oid());
+        }
     }
 
     /** A stamp or file of a materialized view that no notice has told of may be that of a refresh. */
