@@ -2,11 +2,13 @@ package io.tidewater.dialect.pushdown;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Maps;
 import com.google.common.collect.Range;
 import com.google.common.collect.Sets;
-import com.google.common.collect.Streams;
+import io.tidewater.base.Work;
 import io.tidewater.dialect.Relation;
 import io.tidewater.dialect.plan.Aggregate;
+import io.tidewater.dialect.plan.AggregateFunction;
 import io.tidewater.dialect.plan.Call;
 import io.tidewater.dialect.plan.Comparison;
 import io.tidewater.dialect.plan.Core;
@@ -20,6 +22,7 @@ import io.tidewater.dialect.syntax.Query;
 import io.tidewater.dialect.syntax.Source;
 import io.tidewater.dialect.type.Kind;
 import io.tidewater.dialect.type.SqlType;
+import io.tidewater.dialect.value.Footprint;
 import io.tidewater.pgsql.PgException;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -49,6 +52,8 @@ public final class LowerBounds {
     private static final Operation DECIMAL = Operation.sql("decimal_bound", "TRY_CAST($0 AS DECIMAL(38, 9))");
 
     private static final Operation LEAST_ELEMENT = Operation.sql("least_element", "list_min($0)");
+
+    private static final Set<AggregateFunction> EXTREMES = Set.of(AggregateFunction.MIN, AggregateFunction.MAX);
 
     /** The functions that compare their arguments with each other. */
     private static final Set<String> CHOOSING = Set.of("greatest", "least");
@@ -113,7 +118,7 @@ public final class LowerBounds {
     /**
      * @param watched an expression cannot be solved for its column, so its bound is found only within these ranges, as their upper end
      * @param wantsPlain whether to find the plain bounds too, since a scan may not have been told of them
-     * @throws PgException if the least value of one cannot be computed by itself, or a test is not understood
+     * @throws PgException if a watched range could be passed unnoticed
      */
     public static List<Bound> in(
             Plan.Select query,
@@ -338,8 +343,7 @@ public final class LowerBounds {
         boolean alwaysCounts = step.isPresent() || (!plain && place instanceof Place.Branch);
         Optional<List<Plan.Select>> least = alwaysCounts ? leastValues(operand, inclusive) : Optional.empty();
         if (least.isEmpty()) {
-            ifExposed(
-                    columns, () -> add.accept(leastValues(operand, inclusive).orElseThrow(LowerBounds::notUnderstood)));
+            ifExposed(columns, () -> add.accept(leastValues(operand, inclusive).orElseThrow(LowerBounds::unchecked)));
             return;
         }
         add.accept(least.get());
@@ -398,32 +402,6 @@ public final class LowerBounds {
                 List.of(), List.of(key), new Expr.Constant(1L, SqlType.INT8), Plan.Arrangement.NONE.offset());
     }
 
-    /** The value for any row that a correlated subquery may pick. An aggregate counts as one of the values that it takes. */
-    private Expr uncorrelated(Expr value) {
-        return matchedTo(Integer.MAX_VALUE, value);
-    }
-
-    /** The same if only the subqueries down to some depth find a row. */
-    private Expr matchedTo(int depth, Expr value) {
-        return switch (value) {
-            case Slot slot ->
-                Optional.ofNullable(definitions.get(slot))
-                        .map(definition -> matchedTo(depth, definition))
-                        .orElse(slot);
-            case Expr.Subquery subquery
-            when subquery.form() == Expr.Subquery.Form.SCALAR
-                    && subquery.query().isCorrelated() ->
-                depth == 0
-                        ? unmatched(value)
-                        : matchedTo(depth - 1, subquery.query().slots().getFirst());
-            case Aggregate call
-            when call.arguments().size() == 1
-                    && call.arguments().getFirst().type().is(call.type().kind()) ->
-                matchedTo(depth, call.arguments().getFirst());
-            default -> value.map(part -> matchedTo(depth, part));
-        };
-    }
-
     /** The value if its correlated subqueries find no row. */
     private Expr unmatched(Expr value) {
         return switch (value) {
@@ -443,36 +421,81 @@ public final class LowerBounds {
 
     /** The least of these is the least that the value takes. Empty if it depends on a chosen column, or cannot be told. */
     private Optional<List<Plan.Select>> leastValues(Expr value, boolean inclusive) {
-        if (comesFromCorrelatedUnion(value)) {
-            return Optional.empty();
-        }
-        Expr matched = uncorrelated(value);
-        Expr unmatched = unmatched(value);
-        Optional<Plan.Select> fallback = unmatched.isNull() || unmatched.equals(matched)
-                ? Optional.empty()
-                : least(whereTaken(unmatched, value), inclusive);
-        Stream<Plan.Select> innerDefaults = IntStream.iterate(1, depth -> depth + 1)
-                .mapToObj(depth -> matchedTo(depth, value))
-                .takeWhile(partly -> !partly.equals(matched))
-                .filter(partly -> !partly.isNull() && !partly.equals(unmatched))
-                .flatMap(partly -> least(partly, inclusive).stream());
-        return least(matched, inclusive)
-                .map(least -> Streams.concat(Stream.of(least), fallback.stream(), innerDefaults)
-                        .toList());
+        return least(value, inclusive).map(List::of).or(() -> estimates(value, inclusive));
+    }
+
+    /** For a value that cannot be computed without the entries, as when they pick the reader's row. */
+    private Optional<List<Plan.Select>> estimates(Expr value, boolean inclusive) {
+        List<Expr> outcomes = outcomes(value);
+        Expr fallback = unmatched(value);
+        List<Optional<Plan.Select>> all = outcomes.stream()
+                .distinct()
+                .filter(each -> !each.isNull())
+                .map(each ->
+                        each.equals(fallback) && !each.equals(outcomes.getFirst()) ? whereTaken(each, value) : each)
+                .map(each -> least(each, inclusive))
+                .toList();
+        return !outcomes.isEmpty() && all.stream().allMatch(Optional::isPresent)
+                ? Optional.of(all.stream().map(Optional::orElseThrow).toList())
+                : Optional.empty();
+    }
+
+    /**
+     * What the value is if each of its correlated searches finds any one row, and then what it is if one of them finds none.
+     * There are none if a search does more than pick a row, or if two stand side by side.
+     */
+    private List<Expr> outcomes(Expr value) {
+        Work.step(Footprint.OBJECT);
+        return switch (value) {
+            case Slot slot when isOfCorrelatedUnion(slot) -> List.of();
+            case Slot slot
+            when definitions.containsKey(slot) -> {
+                List<Expr> defined = outcomes(requireNonNull(definitions.get(slot)));
+                yield mayGiveWayToNulls(stepOf(slot)) ? orNull(defined, slot) : defined;
+            }
+            case Expr.Subquery subquery
+            when subquery.form() == Expr.Subquery.Form.SCALAR
+                    && subquery.query().isCorrelated() ->
+                orNull(outcomes(subquery.query().slots().getFirst()), value);
+            case Aggregate call ->
+                EXTREMES.contains(call.function())
+                        ? orNull(outcomes(call.arguments().getFirst()), call)
+                        : List.of();
+            default -> {
+                Map<Expr, List<Expr>> ofParts = Maps.toMap(value.children(), this::outcomes);
+                List<Integer> counts = ofParts.values().stream().map(List::size).toList();
+                yield counts.contains(0)
+                                || counts.stream().filter(count -> count > 1).count() > 1
+                        ? List.of()
+                        : IntStream.range(0, counts.stream().reduce(1, Math::max))
+                                .mapToObj(i -> value.map(part -> {
+                                    List<Expr> own = requireNonNull(ofParts.get(part));
+                                    return own.get(Math.min(i, own.size() - 1));
+                                }))
+                                .toList();
+            }
+        };
+    }
+
+    private static List<Expr> orNull(List<Expr> outcomes, Expr value) {
+        return outcomes.isEmpty()
+                ? outcomes
+                : Stream.concat(outcomes.stream(), Stream.of(Expr.nothing(value.type())))
+                        .toList();
     }
 
     /** Such a slot is defined by its first arm alone. */
-    private boolean comesFromCorrelatedUnion(Expr value) {
-        return switch (value) {
-            case Slot slot ->
-                steps.stream()
-                                .anyMatch(step -> step instanceof Plan.Combination
-                                        && step.isCorrelated()
-                                        && step.slots().contains(slot))
-                        || Stream.ofNullable(definitions.get(slot)).anyMatch(this::comesFromCorrelatedUnion);
-            case Expr.Subquery subquery -> subquery.query().slots().stream().anyMatch(this::comesFromCorrelatedUnion);
-            default -> value.children().stream().anyMatch(this::comesFromCorrelatedUnion);
-        };
+    private boolean isOfCorrelatedUnion(Slot slot) {
+        return steps.stream()
+                .anyMatch(
+                        step -> step instanceof Plan.Combination && step.slots().contains(slot) && step.isCorrelated());
+    }
+
+    private Plan stepOf(Slot slot) {
+        return steps.reversed().stream()
+                .filter(step -> step.slots().contains(slot))
+                .findFirst()
+                .orElseThrow();
     }
 
     /** The default only for the rows that may take it, unless the entries have a say in which those are. */
@@ -493,10 +516,7 @@ public final class LowerBounds {
         return switch (value) {
             case Slot slot
             when definitions.containsKey(slot) -> {
-                Plan step = steps.reversed().stream()
-                        .filter(it -> it.slots().contains(slot))
-                        .findFirst()
-                        .orElseThrow();
+                Plan step = stepOf(slot);
                 Expr definition = requireNonNull(definitions.get(slot));
                 if (mayGiveWayToNulls(step)) {
                     yield Stream.of(Core.TRUE);
@@ -549,11 +569,10 @@ public final class LowerBounds {
                 || readsChosen(search)
                 || search.isVolatile()
                 || tests.stream()
-                        .anyMatch(test -> !Collections.disjoint(test.slots(), keys) && !Harmless.cannotFail(test))
-                || steps.stream().noneMatch(step -> step.slots().containsAll(keys))) {
+                        .anyMatch(test -> !Collections.disjoint(test.slots(), keys) && !Harmless.cannotFail(test))) {
             return Optional.empty();
         }
-        return Optional.of(innermostWith(keys))
+        return innermostWith(keys)
                 .filter(rows -> !readsChosen(rows) && !rows.isCorrelated() && !rows.isVolatile())
                 .filter(rows -> !mayGiveWayToNulls(rows));
     }
@@ -569,14 +588,13 @@ public final class LowerBounds {
 
     private Optional<Plan.Select> least(Expr value, boolean inclusive) {
         Set<Slot> read = Plan.slotsReadBy(List.of(value));
-        if (readsChosen(Plan.Select.of(Plan.Values.ONE_ROW, List.of(value), List.of()))
-                || read.stream().anyMatch(slot -> readsChosen(innermostWith(Set.of(slot))))) {
+        Optional<Plan> source = read.isEmpty() ? Optional.of(Plan.Values.ONE_ROW) : innermostWith(read);
+        if (source.isEmpty()
+                || readsChosen(source.get())
+                || readsChosen(Plan.Select.of(Plan.Values.ONE_ROW, List.of(value), List.of()))) {
             return Optional.empty();
         }
-        Plan rows = read.isEmpty() ? Plan.Values.ONE_ROW : innermostWith(read);
-        if (readsChosen(rows)) {
-            return Optional.empty();
-        }
+        Plan rows = source.get();
         List<Expr> conditions = read.isEmpty() ? List.of() : filtersOf(rows);
         Expr number = value.type().is(Kind.NUMERIC) ? Call.of(DECIMAL, SqlType.FLOAT8, value) : value;
         Expr whole = hasFractions(value) ? Call.of(inclusive ? CEILING : FLOOR, SqlType.INT8, number) : value;
@@ -585,7 +603,7 @@ public final class LowerBounds {
                         : withNullsOfJoin(rows, conditions, read))
                 .projecting(List.of(Plan.Projection.of(whole)));
         if (all.isCorrelated() || value.contains(Aggregate.class::isInstance)) {
-            throw unchecked();
+            return Optional.empty();
         }
         Plan.Arrangement first = firstBy(SortKey.ascending(whole));
         return Optional.of(new Plan.Select(all.commonTables(), all.from(), all.where(), all.outputs(), first));
@@ -687,12 +705,11 @@ public final class LowerBounds {
         return value instanceof Slot ? Expr.nothing(value.type()) : value.map(LowerBounds::ofNulls);
     }
 
-    private Plan innermostWith(Set<Slot> slots) {
-        Plan rows = lateralJoinWith(slots)
+    private Optional<Plan> innermostWith(Set<Slot> slots) {
+        Optional<Plan> rows = lateralJoinWith(slots)
                 .or(() -> steps.reversed().stream()
                         .filter(step -> step.slots().containsAll(slots))
-                        .findFirst())
-                .orElseThrow(LowerBounds::unchecked);
+                        .findFirst());
         // A policy's barrier and a union pass their inputs' slots on, and are part of what those stand for.
         return steps.stream()
                 .filter(step -> (step instanceof Plan.Select || step instanceof Plan.Combination)
@@ -700,14 +717,13 @@ public final class LowerBounds {
                 .filter(step -> step instanceof Plan.Combination || !readsChosen(step))
                 .filter(step -> !step.isCorrelated())
                 .findFirst()
-                .orElse(rows);
+                .or(() -> rows);
     }
 
-    /** An outer join that can run by itself, if its lateral side gives the slots. Only it knows where they are null. */
+    /** A join that can run by itself, if its lateral side gives the slots. */
     private Optional<Plan> lateralJoinWith(Set<Slot> slots) {
         return steps.reversed().stream()
                 .filter(step -> step instanceof Plan.Join join
-                        && join.keepsLeft()
                         && join.right().slots().containsAll(slots)
                         && join.isLateral()
                         && !join.isCorrelated()
@@ -753,13 +769,14 @@ public final class LowerBounds {
 
     private static PgException notUnderstood() {
         return PgException.unsupported(
-                        "this condition on _position or _commit_time of a change feed that lacks older entries")
+                        "this condition on _position or _commit_time of a change feed that lacks older entries, or after positions were skipped")
                 .withHint(
                         "Compare the column itself with a value, or add _position >= the oldest_position of tidewater.tables.");
     }
 
     public static PgException unchecked() {
-        return PgException.unsupported("a bound of a change feed whose least value cannot be computed first")
-                .withHint("Give the position as a parameter, or by a subquery of its own.");
+        return PgException.unsupported(
+                        "a bound whose least value cannot be computed first, on a change feed that lacks older entries, or after positions were skipped")
+                .withHint("Give the position as a parameter or by a subquery of its own, or join the feed last.");
     }
 }

@@ -76,21 +76,22 @@ final class FeedBounds {
     private static boolean passesGapsInSilence(ScanRequest request, BoundQuery query) {
         return request.feed()
                 && !FeedChecks.hasStart(request.filter())
-                && (hasLostStarts(request, ChangeColumns.POSITION.id(), query)
+                && (hasLostStarts(request.tableId(), ChangeColumns.POSITION.id(), query)
                         || (request.uses(ChangeColumns.COMMIT_TIME.id())
-                                && hasLostStarts(request, ChangeColumns.COMMIT_TIME.id(), query)));
+                                && hasLostStarts(request.tableId(), ChangeColumns.COMMIT_TIME.id(), query)));
     }
 
-    private static boolean hasLostStarts(ScanRequest request, int columnId, BoundQuery query) {
-        return !query.scope().snapshot().lostStarts(request.tableId(), columnId).isEmpty();
+    private static boolean hasLostStarts(int table, int columnId, BoundQuery query) {
+        return !query.scope().snapshot().lostStarts(table, columnId).isEmpty();
     }
 
     private static Optional<Filter> startOf(
             LowerBounds.Bound bound, BoundQuery query, Function<BoundQuery, Answer> run) {
-        boolean lacksEntries = !query.scope()
-                .snapshot()
-                .lostStarts(idOf(query.plan(), bound.scan().table()), bound.columnId())
-                .isEmpty();
+        int table = idOf(query.plan(), bound.scan().table());
+        boolean lacksEntries = hasLostStarts(table, bound.columnId(), query);
+        if (!lacksEntries && bound.conjunctOf().isEmpty()) {
+            return Optional.empty();
+        }
         return valueOf(bound.least(), query, run, lacksEntries)
                                 .map(Expr::constant)
                                 .orElse(null)

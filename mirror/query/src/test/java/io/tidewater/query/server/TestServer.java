@@ -12,6 +12,7 @@ import io.tidewater.base.Role;
 import io.tidewater.base.peer.QueryPeers;
 import io.tidewater.engine.EngineLimits;
 import io.tidewater.engine.QueryEngine;
+import io.tidewater.follow.Mirror;
 import io.tidewater.maintained.MaintainedQueries;
 import io.tidewater.maintained.Policy;
 import io.tidewater.pgwire.server.PgServer;
@@ -34,6 +35,7 @@ import java.sql.Statement;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.LongStream;
 
@@ -60,15 +62,21 @@ final class TestServer implements AutoCloseable {
     private final PgServer server;
 
     TestServer(Path dir, Map<String, String> settings) {
-        this(dir, settings, false);
+        this(dir, settings, false, Optional.empty());
     }
 
     /** Its sessions wait on {@link #accessClock}, so their patience costs no time. */
     static TestServer onSeededClock(Path dir, Map<String, String> settings) {
-        return new TestServer(dir, settings, true);
+        return new TestServer(dir, settings, true, Optional.empty());
     }
 
-    private TestServer(Path dir, Map<String, String> settings, boolean seededClock) {
+    /** Its queries read this mirror in place of the scripted one. */
+    static TestServer over(Mirror served, Path dir, Map<String, String> settings) {
+        return new TestServer(dir, settings, false, Optional.of(served));
+    }
+
+    private TestServer(Path dir, Map<String, String> settings, boolean seededClock, Optional<Mirror> other) {
+        Mirror served = other.orElse(mirror);
         Environment environment = seededClock ? accessClock : Environment.SYSTEM;
         var self = new NodeSpec("query-1", Role.QUERY, "127.0.0.1", 0, dir);
         var context = new NodeContext(ClusterConfig.generate(List.of(self), settings), self, false, environment);
@@ -76,9 +84,9 @@ final class TestServer implements AutoCloseable {
         engine = new QueryEngine(EngineLimits.of(context), context.metrics());
         backend = new QueryBackend(
                 context,
-                mirror,
+                served,
                 engine,
-                new MaintainedQueries(mirror, new MemoryStore(), Environment.SYSTEM, Policy.of(context)),
+                new MaintainedQueries(served, new MemoryStore(), Environment.SYSTEM, Policy.of(context)),
                 users,
                 QueryPeers.NONE,
                 () -> ClusterStatus.of(

@@ -312,17 +312,27 @@ class FeedHistoryIT {
                 "CREATE TABLE memos (id int PRIMARY KEY); CREATE TABLE desks (name text PRIMARY KEY, start bigint); CREATE TABLE drawers (name text PRIMARY KEY, last text)",
                 "INSERT INTO memos VALUES (1); INSERT INTO desks VALUES ('a', 0); INSERT INTO drawers VALUES ('a', '0'), ('theme', 'dark')");
         String failing =
+                "SELECT id FROM \"memos$changes\" WHERE _position > (SELECT last::bigint FROM drawers WHERE name = chr(96 + id))";
+        String cast =
                 "SELECT id FROM desks d, \"memos$changes\" WHERE _position > (SELECT last::bigint FROM drawers WHERE name = d.name)";
+        String ownStart =
+                "SELECT id FROM desks d, \"memos$changes\" WHERE _position > coalesce((SELECT start FROM desks WHERE name > d.name), d.start)";
         String ofTwoTables =
                 "SELECT id FROM \"memos$changes\" CROSS JOIN desks d JOIN desks e USING (name) WHERE _position > greatest(d.start, e.start)";
+        // Another test may have made the cluster skip positions, after which the other two are refused.
+        for (String query : List.of(cast, ownStart)) {
+            assertThat(read("live", query)).as(query).containsExactly("1");
+        }
 
         change("DROP TABLE memos; CREATE TABLE memos (id int PRIMARY KEY); INSERT INTO memos VALUES (9)");
 
         assertThat(read("live", failing)).containsExactly("0A000");
+        assertThat(read("live", cast)).containsExactly(MISSED);
+        assertThat(read("live", ownStart)).containsExactly(MISSED);
         assertThat(read("live", ofTwoTables)).containsExactly("0A000");
         assertThat(read("live", """
                 SELECT id FROM desks d, "memos$changes"
-                WHERE _position > (SELECT start FROM desks WHERE name > d.name AND start > 0 UNION ALL SELECT 1 ORDER BY 1 DESC LIMIT 1)""")).containsExactly("0A000");
+                WHERE _position > (SELECT start FROM desks WHERE name > d.name AND start > 0 UNION ALL SELECT 1 ORDER BY 1 DESC LIMIT 1)""")).containsExactly(MISSED);
     }
 
     @Test
@@ -382,9 +392,6 @@ class FeedHistoryIT {
     }
 
     @Test
-    @KnownBug(
-            value = "A default always counts if a function helps to find the reader",
-            failsWith = "no reader takes it")
     void aDefaultThatNoReaderTakesStopsNobodyHoweverTheReaderIsFound() throws SQLException {
         change("CREATE TABLE news (id int PRIMARY KEY)", "INSERT INTO news VALUES (1)");
         change(
