@@ -26,6 +26,7 @@ final class MachineAdapter extends BaseStateMachine {
     private final GroupConfig config;
     private final StateMachine machine;
     private final Snapshots snapshots;
+    private final IncomingSnapshots incoming;
     private final DurableNames names;
     private final PeerChannels peers;
     private final Consumer<Throwable> onFailure;
@@ -41,12 +42,14 @@ final class MachineAdapter extends BaseStateMachine {
             GroupConfig config,
             StateMachine machine,
             Snapshots snapshots,
+            IncomingSnapshots incoming,
             DurableNames names,
             PeerChannels peers,
             Consumer<Throwable> onFailure) {
         this.config = config;
         this.machine = machine;
         this.snapshots = snapshots;
+        this.incoming = incoming;
         this.names = names;
         this.peers = peers;
         this.onFailure = onFailure;
@@ -94,6 +97,11 @@ final class MachineAdapter extends BaseStateMachine {
     /** Ratis calls this when it has received a whole snapshot, and is about to put it in place. */
     @Override
     public void pause() {
+        try {
+            incoming.requireSound();
+        } catch (IOException e) {
+            throw new UncheckedIOException("The leader's snapshot is refused", e);
+        }
         snapshots.suspend();
         try {
             snapshots.syncReceived();

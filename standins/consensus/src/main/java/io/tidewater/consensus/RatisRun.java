@@ -98,7 +98,8 @@ final class RatisRun implements Admission.Local, AutoCloseable {
         this.snapshots = new Snapshots(config, machine);
         this.hold = new LogHold(config.snapshotEveryBytes());
         this.names = new DurableNames(config, this::fail);
-        this.adapter = new MachineAdapter(config, machine, snapshots, names, peers, this::fail);
+        var incoming = new IncomingSnapshots(Snapshots.staging(config), machine);
+        this.adapter = new MachineAdapter(config, machine, snapshots, incoming, names, peers, this::fail);
         this.catchUp = new CatchUp(config.group().electionTimeout());
         this.relief = new Relief(config, peers, machine);
         this.admission = new Admission(config, peers, incarnations, this);
@@ -127,7 +128,8 @@ final class RatisRun implements Admission.Local, AutoCloseable {
                         this::fail,
                         incarnations::stamp,
                         replies,
-                        new IncomingSnapshots(Snapshots.staging(config)))
+                        incoming,
+                        () -> new TransferCheck(machine, Snapshots.directory(config)))
                 .addTo(parameters);
         this.threads = new RatisThreads(config.self().name(), this::fail);
         this.server = RaftServer.newBuilder()
@@ -208,6 +210,7 @@ final class RatisRun implements Admission.Local, AutoCloseable {
 
     /**
      * Takes a snapshot when one is due, and purges up to the one before it, so that a short absence needs no snapshot.
+     * Without room it keeps no such spare, since no writes may come to bring the next snapshot about.
      * Both wait {@linkplain LogHold a while} for a follower that is catching up, which needs the files and the entries.
      */
     void compactLog() throws IOException {
@@ -222,7 +225,7 @@ final class RatisRun implements Admission.Local, AutoCloseable {
             previousLabel = latestLabel;
             latestLabel = latest.getIndex();
         }
-        if (hold.isOutOfRoom()) {
+        if (hold.isOutOfRoom() || !machine.hasRoom()) {
             previousLabel = latestLabel;
         }
         // Ratis deletes files on the thread that syncs entries, so a large purge would hold up commits.

@@ -35,6 +35,16 @@ public interface StateMachine {
     void writeSnapshot(Path directory) throws IOException;
 
     /**
+     * Checks one file of a snapshot that is being sent or received, without changing it. Called from any thread.
+     *
+     * @throws DamagedSnapshotException if a checksum fails
+     */
+    void verifyFile(Path file) throws IOException;
+
+    /** Then checks whatever takes several of its files. This must be quick, however large they are. */
+    default void verifySnapshot(Path directory) throws IOException {}
+
+    /**
      * The hold on purging: entries from this index on stay readable, here and on any member that catches up from this
      * one's snapshot. It must never decrease between restores. Called from any thread.
      */

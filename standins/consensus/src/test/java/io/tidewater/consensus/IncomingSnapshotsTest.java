@@ -17,7 +17,7 @@ class IncomingSnapshotsTest {
 
     @Test
     void aNewTransferEndsTheLastAndFreesItsFiles() throws IOException {
-        var incoming = new IncomingSnapshots(staging);
+        var incoming = new IncomingSnapshots(staging, new ListMachine());
         Files.createDirectory(staging.resolve("writing"));
         send(incoming, "broken", 0);
         send(incoming, "broken", 1);

@@ -32,6 +32,8 @@ final class ListMachine implements StateMachine {
     volatile boolean failNextApply;
     volatile boolean hasRoom = true;
     volatile boolean cutOff;
+    volatile boolean verifies = true;
+    volatile boolean damageSeen;
     final AtomicInteger probes = new AtomicInteger();
     volatile boolean survivesLossOfLog = true;
     volatile Runnable beforeApply = () -> {};
@@ -57,17 +59,29 @@ final class ListMachine implements StateMachine {
         beforeRestore.run();
         Saved saved = new Saved(0, List.of());
         if (snapshot != null) {
-            try {
-                saved = Json.parse(Files.readAllBytes(snapshot.resolve("nested/words")), Saved.class);
-            } catch (UncheckedIOException e) {
-                throw new DamagedSnapshotException("Not JSON", e);
-            }
+            saved = read(snapshot.resolve("nested/words"));
             restoredSnapshot = true;
         }
         words.clear();
         words.addAll(saved.words());
         index = saved.index();
         return index;
+    }
+
+    private Saved read(Path file) throws IOException {
+        try {
+            return Json.parse(Files.readAllBytes(file), Saved.class);
+        } catch (UncheckedIOException e) {
+            damageSeen = true;
+            throw new DamagedSnapshotException("Not JSON", e);
+        }
+    }
+
+    @Override
+    public void verifyFile(Path file) throws IOException {
+        if (verifies && file.endsWith("words")) {
+            read(file);
+        }
     }
 
     @Override

@@ -207,6 +207,21 @@ class RecoveryTest {
         }
     }
 
+    /** A full member's clients can write nothing, so no further entry makes a snapshot due. */
+    @Test
+    void aMemberWithoutRoomFreesItsLogWithoutFurtherEntries() throws IOException {
+        try (var group = new TestGroup(directory, 1, OFTEN)) {
+            group.startAll();
+            long first = group.write((int) (OFTEN * 3 / 4 / TestGroup.ENTRY_BYTES));
+
+            group.machines[0].hasRoom = false;
+
+            until("the log's start is purged", () -> !group.canRead(0, first));
+            group.stop(0);
+            group.startAll();
+        }
+    }
+
     /** A wiped follower's answer can arrive between the sender's decision against a snapshot and its next request. */
     @Test
     @Timeout(120)

@@ -80,11 +80,33 @@ final class SourceMachine implements StateMachine, AutoCloseable {
             suspectRows = false;
             replica = restored;
             return restored.state().index();
-        } catch (CorruptDataException e) {
-            throw new DamagedSnapshotException("The source's snapshot is damaged", e);
-        } catch (StorageException e) {
-            throw e.isDamage() ? new DamagedSnapshotException("The source's rows are damaged", e) : new IOException(e);
+        } catch (CorruptDataException | StorageException e) {
+            throw unreadable(e);
         }
+    }
+
+    @Override
+    public void verifyFile(Path file) throws IOException {
+        try {
+            ReplicaFiles.verifyFile(file);
+        } catch (StorageException e) {
+            throw unreadable(e);
+        }
+    }
+
+    @Override
+    public void verifySnapshot(Path directory) throws IOException {
+        try {
+            ReplicaFiles.verifyRest(directory);
+        } catch (CorruptDataException | StorageException e) {
+            throw unreadable(e);
+        }
+    }
+
+    private static IOException unreadable(RuntimeException cause) {
+        return cause instanceof StorageException storage && !storage.isDamage()
+                ? new IOException(cause)
+                : new DamagedSnapshotException("The source's snapshot is damaged", cause);
     }
 
     @Override

@@ -5,6 +5,7 @@ import com.google.common.io.RecursiveDeleteOption;
 import io.tidewater.base.Json;
 import io.tidewater.source.commitlog.EntryCodec;
 import io.tidewater.source.commitlog.LogState;
+import io.tidewater.source.storage.RowFiles;
 import io.tidewater.source.storage.RowStore;
 import io.tidewater.table.codec.ByteInput;
 import io.tidewater.table.codec.ByteOutput;
@@ -70,6 +71,18 @@ public final class ReplicaFiles {
         }
     }
 
+    public static void verifyFile(Path file) {
+        if (RowFiles.isTable(file)) {
+            RowFiles.verifyTable(file);
+        }
+    }
+
+    /** Checks all but the tables. */
+    public static void verifyRest(Path snapshot) throws IOException {
+        readStart(snapshot.resolve(FLOOR_FILE));
+        RowFiles.verifyManifest(snapshot);
+    }
+
     private static Start readStart(Path file) throws IOException {
         ByteInput in = ByteInput.ofChecksummed(file.toString(), Files.readAllBytes(file));
         in.check(in.readByte() <= VERSION, "it was written by a newer release");
@@ -83,8 +96,7 @@ public final class ReplicaFiles {
         }
         for (Path file : files) {
             Path target = working.resolve(file.getFileName());
-            // RocksDB never changes a table file, but it may append to the others.
-            if (file.toString().endsWith(".sst")) {
+            if (RowFiles.isTable(file)) {
                 Files.createLink(target, file);
             } else {
                 Files.copy(file, target);

@@ -9,6 +9,8 @@ import io.tidewater.consensus.Leadership;
 import io.tidewater.consensus.StateMachine;
 import java.io.EOFException;
 import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -48,9 +50,22 @@ public final class NamespaceMachine implements StateMachine {
 
     /** Reads to the end before parsing, because gzip's checksum comes last. */
     private static Snapshot read(Path directory) throws IOException {
-        Path file = directory.resolve(SNAPSHOT_FILE);
-        try (var input = new GZIPInputStream(Files.newInputStream(file), BUFFER_BYTES)) {
-            return Json.parse(input.readAllBytes(), Snapshot.class);
+        return Json.parse(unzip(directory.resolve(SNAPSHOT_FILE), InputStream::readAllBytes), Snapshot.class);
+    }
+
+    @Override
+    public void verifyFile(Path file) throws IOException {
+        unzip(file, input -> input.transferTo(OutputStream.nullOutputStream()));
+    }
+
+    private interface Reader<T> {
+        T read(InputStream input) throws IOException;
+    }
+
+    private static <T> T unzip(Path file, Reader<T> reader) throws IOException {
+        try (var stored = Files.newInputStream(file);
+                var input = new GZIPInputStream(stored, BUFFER_BYTES)) {
+            return reader.read(input);
         } catch (ZipException | EOFException e) {
             throw new DamagedSnapshotException(file + " is damaged", e);
         }
