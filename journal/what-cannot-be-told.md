@@ -21,7 +21,7 @@ Refusing every null in a column that was ever retyped would stop right readers o
 
 ## Edited text search files
 
-Without the right to read files, capture can only ask a dictionary about given words. That would show a changed letter in `unaccent.rules`, but no added stop word or longer rule, since words cannot be listed.
+Without the right to read files, capture can only ask a dictionary about given words. That [now shows](bugs/edited-dictionary-goes-unseen.md) a changed letter in `unaccent.rules`, but no added stop word or longer rule, since words cannot be listed.
 Refusing text search whenever the files are unknown would refuse it on every managed server, where nobody can edit them.
 
 ## Positions after a return to a snapshot

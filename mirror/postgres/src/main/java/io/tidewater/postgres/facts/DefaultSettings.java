@@ -87,14 +87,14 @@ final class DefaultSettings implements Fact {
     }
 
     private final SourceUrl url;
-    private final Fact equipped = new PolledFact(Equipment.TOPIC, Equipment.QUERY);
-    private final Fact equippedWithFiles = new PolledFact(Equipment.TOPIC, Equipment.QUERY_WITH_FILES);
+    private final EquipmentWatch equipped;
     private final NamedSettings named = new NamedSettings();
     private @Nullable Version version;
     private Attributes defaults = Attributes.NONE;
 
     DefaultSettings(SourceUrl url) {
         this.url = url;
+        equipped = new EquipmentWatch(url);
     }
 
     @Override
@@ -106,8 +106,7 @@ final class DefaultSettings implements Fact {
     public Attributes read(SourceConnection link) {
         List<Assignment> overrides =
                 link.query(OVERRIDES, row -> new Assignment(row.getString(1), row.getString(2), row.getString(3)));
-        Attributes equipment =
-                (link.one(Equipment.READS_FILES, row -> row.getBoolean(1)) ? equippedWithFiles : equipped).read(link);
+        Attributes equipment = equipped.read(link);
         Set<String> names = named.names(link);
         Version now = link.one(
                 """

@@ -37,6 +37,21 @@ public record Equipment(Attributes items) {
               LEFT JOIN pg_extension e ON e.oid = refobjid, regexp_matches(dictinitoption, '(stopwords|rules) = ''([a-z0-9_]+)') file
             WHERE c.name = 'SHAREDIR' AND (d.oid < 16384 OR e.oid IS NOT NULL) GROUP BY 1""";
 
+    /**
+     * A digest of what {@code unaccent} makes of each character, which any role may ask. A session reads the rules only once, so this
+     * takes a new one. In other encodings with several bytes to a character, it covers only ASCII.
+     */
+    public static final String BEHAVIOUR = """
+            SELECT 'behaviour.' || extname, sum(hashtext(concat(ts_lexize(d.oid, (
+                SELECT string_agg(chr(code), ' ' ORDER BY code) FROM generate_series(1, CASE WHEN getdatabaseencoding() = 'UTF8' THEN 131071
+                  WHEN pg_encoding_max_length(pg_char_to_encoding(getdatabaseencoding())) = 1 THEN 255 ELSE 127 END) code
+                WHERE code NOT BETWEEN 55296 AND 57343)))))::text
+            FROM pg_ts_dict d JOIN pg_depend ON (classid, objid, deptype) = (d.tableoid, d.oid, 'e') JOIN pg_extension e ON e.oid = refobjid
+            WHERE extname = 'unaccent' GROUP BY 1""";
+
+    /** All that may be known of the source. */
+    public static final String QUERY_OF_COMPANION = QUERY_WITH_FILES + " UNION ALL " + BEHAVIOUR;
+
     /** Stands for PostgreSQL itself among the names of extensions. */
     public static final String BUILT_IN = "built_in";
 
@@ -54,7 +69,8 @@ public record Equipment(Attributes items) {
         return (extension.equals(BUILT_IN) || other.version(extension).isPresent())
                 && agrees(other, "version." + extension)
                 && agrees(other, "text_search." + extension)
-                && agrees(other, "files." + extension);
+                && agrees(other, "files." + extension)
+                && agrees(other, "behaviour." + extension);
     }
 
     private boolean agrees(Equipment other, String item) {

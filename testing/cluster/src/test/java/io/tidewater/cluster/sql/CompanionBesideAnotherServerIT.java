@@ -153,7 +153,7 @@ class CompanionBesideAnotherServerIT {
     @Test
     @Order(Integer.MAX_VALUE)
     @KnownBug(
-            value = "Only a role that may read the server's files can tell that one was edited",
+            value = "Only a role that may read the server's files can tell that stop words were added",
             failsWith = "what any role can tell")
     void anEditedFileShowsToARoleThatMayNotReadIt() throws IOException, SQLException {
         List<String> before = equipment();
@@ -168,7 +168,7 @@ class CompanionBesideAnotherServerIT {
 
     private static List<String> equipment() throws SQLException {
         try (Connection source = postgres.connect("shop")) {
-            return rows(source, Equipment.QUERY + " ORDER BY 1");
+            return rows(source, Equipment.QUERY + " UNION ALL " + Equipment.BEHAVIOUR + " ORDER BY 1");
         }
     }
 }
