@@ -93,7 +93,10 @@ record FunctionText(SqlText text, boolean procedural) {
                 .forCompanion();
     }
 
-    /** The source's planner reads a setting in a query's plain condition too, so there it may narrow a scan beneath any handler. */
+    /**
+     * The source's planner reads a setting in a query's plain condition too, so there it may narrow a scan beneath any handler. It may
+     * never read one in a later argument, as of {@code coalesce}, in a {@code FILTER} or in a later clause.
+     */
     private boolean isComparedSetting(int call) {
         if (!text.isKeyword(call, "current_setting")
                 || !text.isCall(call)
@@ -106,8 +109,12 @@ record FunctionText(SqlText text, boolean procedural) {
                 depth++;
             } else if (depth > 0) {
                 depth -= text.at(index).isSymbol("(") ? 1 : 0;
-            } else if (text.isKeyword(index, "where", "on", "select", "case", "or", "then", "loop")) {
-                return text.isKeyword(index, "where", "on");
+            } else if (text.isKeyword(index, "where", "on")) {
+                return !text.at(index - 1).isSymbol("(") && !text.isKeyword(index - 1, "distinct");
+            } else if (text.at(index).isSymbol(",")
+                    || text.isKeyword(
+                            index, "select", "case", "or", "then", "loop", "by", "having", "limit", "offset")) {
+                return false;
             }
         }
         return false;

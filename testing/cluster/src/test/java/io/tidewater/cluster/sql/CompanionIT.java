@@ -311,6 +311,18 @@ class CompanionIT {
     }
 
     @Test
+    @KnownBug(
+            value = "The companion computes a condition's setting before any row asks for it",
+            failsWith = "unread_after_and")
+    void aSettingThatNoRowReachesIsNotCast() throws SQLException {
+        compare(
+                "SET app.rate = '' ;; SELECT unread_after_and()",
+                TestPostgres.USER,
+                cluster.addresses().mirrorJdbcUrl("live", 0),
+                "");
+    }
+
+    @Test
     void theRowOfAClosedTableIsNotTakenForEmpty() throws SQLException {
         try (Connection tenant = DriverManager.getConnection(tenantUrl)) {
             assertFails(tenant, "SELECT first_of_staff()", "0A000", "staff");
