@@ -8,6 +8,7 @@
 |---|---|---|
 | A correlated `count`, `sum`, or difference of `min` and `max` | Expired entries were skipped with no error. | Every aggregate counted as one of the values that it takes. |
 | A default around a `LEFT JOIN LATERAL` that the entry decides | The same. | The join's nulls were not among the estimates, and an estimate that could not be computed was left out. |
+| `coalesce(max(last), 0)` under a further `SELECT`, `DISTINCT` or `ROLLUP`, as in a table function. An independent tester (a model) found this one. | The same. | Only an aggregate at the top of its subquery was known to give a row without a match. |
 | `coalesce((SELECT last … WHERE name = s.name), s.start)` | `0A000`, even on a whole feed. The companion answered it there, if it was on. | The estimate mixed two tables' columns, and that threw before anything asked whether entries were missing. |
 
 **Fix.** A bound that owes nothing to the entries is computed as it stands, for the rows that give its keys. Only one that the entries help to compute is estimated, and only if its searches pick a row or a `min` or `max`. `LowerBounds.outcomes` lists all that it can then be. Any other gets `0A000`, and only if the feed lacks entries or positions were skipped. A whole feed runs no query for such a bound.

@@ -447,7 +447,7 @@ public final class LowerBounds {
     private List<Expr> outcomes(Expr value) {
         Work.step(Footprint.OBJECT);
         return switch (value) {
-            case Slot slot when isOfCorrelatedUnion(slot) -> List.of();
+            case Slot slot when hasFurtherValues(slot) -> List.of();
             case Slot slot
             when definitions.containsKey(slot) -> {
                 List<Expr> defined = outcomes(requireNonNull(definitions.get(slot)));
@@ -484,11 +484,13 @@ public final class LowerBounds {
                         .toList();
     }
 
-    /** Such a slot is defined by its first arm alone. */
-    private boolean isOfCorrelatedUnion(Slot slot) {
+    /** Its definition tells nothing of a union's second arm, or of the nulls of grouping sets. */
+    private boolean hasFurtherValues(Slot slot) {
         return steps.stream()
-                .anyMatch(
-                        step -> step instanceof Plan.Combination && step.slots().contains(slot) && step.isCorrelated());
+                .filter(step -> step instanceof Plan.Combination
+                        || (step instanceof Plan.Grouping grouping
+                                && grouping.sets().size() > 1))
+                .anyMatch(step -> step.slots().contains(slot) && step.isCorrelated());
     }
 
     private Plan stepOf(Slot slot) {

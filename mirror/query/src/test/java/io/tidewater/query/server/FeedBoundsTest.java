@@ -92,6 +92,7 @@ class FeedBoundsTest {
                 "coalesce((SELECT last FROM readers r WHERE r.name = s.name), s.start)",
                 "coalesce((SELECT last FROM readers r WHERE r.name = lower(s.name)), 0)",
                 "(SELECT last FROM readers r WHERE r.name = s.name UNION ALL SELECT 0 ORDER BY 1 DESC LIMIT 1)",
+                "(SELECT coalesce(m, 0) FROM (SELECT max(last) AS m FROM readers r WHERE r.name = s.name) u)",
                 "(SELECT 40 * count(*) FROM readers r WHERE r.name = s.name)"
             })
     void aBoundThatOwesNothingToTheEntriesStopsOnlyThoseWhoAreBehind(String bound) {
@@ -105,6 +106,9 @@ class FeedBoundsTest {
     @ValueSource(
             strings = {
                 "WHERE _position > (SELECT 25 * count(*) FROM readers WHERE name = 'prompt' AND id > 0)",
+                "WHERE _position > (SELECT DISTINCT coalesce(max(last), 0) FROM readers WHERE name = 'prompt' AND id > 45)",
+                "WHERE _position > (SELECT coalesce(last, 0) FROM readers WHERE name = 'prompt' AND id > 0 GROUP BY ROLLUP (last) ORDER BY 1 LIMIT 1)",
+                "JOIN readers ON name = 'prompt' GROUP BY id, ROLLUP (last) HAVING max(_position) > coalesce(last, 0)",
                 "WHERE _position > (SELECT 2 * min(last) - max(last) FROM keen_readers WHERE id > 0)",
                 "CROSS JOIN readers r LEFT JOIN LATERAL (SELECT r.last AS n) l ON id > 45 WHERE _position > coalesce(n, 0) AND name = 'prompt'"
             })
@@ -121,6 +125,14 @@ class FeedBoundsTest {
         assertThat(outcome("""
                 SELECT id FROM "lapsed$changes" CROSS JOIN keen_subscribers s LEFT JOIN keen_readers r USING (name)
                 WHERE _position > coalesce(r.last, s.start)""", List.of())).as("it is up to date").isEqualTo(KEPT);
+    }
+
+    @Test
+    @KnownBug(value = "Such a join is not repeated without the feed", failsWith = "no reader takes it")
+    void aDefaultThatNoReaderTakesStopsNobodyIfTheReaderIsJoinedAfterTheFeed() {
+        assertThat(outcome("""
+                SELECT id FROM "lapsed$changes" CROSS JOIN subscribers s LEFT JOIN readers r ON r.name = lower(s.name)
+                WHERE s.name = 'prompt' AND r.name IS DISTINCT FROM 'late' AND _position > coalesce(r.last, 0)""", List.of())).as("no reader takes it").isEqualTo(KEPT);
     }
 
     @Test

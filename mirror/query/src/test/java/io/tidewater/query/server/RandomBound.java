@@ -143,6 +143,9 @@ final class RandomBound {
             !(SELECT coalesce(max(q.LAST), <value>) FROM <readers> q WHERE <lookup> HAVING count(*) > 0)
             !(SELECT coalesce(q.LAST, <constant>) FROM <readers> q WHERE <lookup> OFFSET 1)
             !(SELECT min(q.LAST) FILTER (WHERE <lookup>) FROM <readers> q)
+            !(SELECT coalesce(m, <value>) FROM (SELECT max(q.LAST) AS m FROM <readers> q WHERE <lookup>) u)
+            !(SELECT DISTINCT coalesce(max(q.LAST), <constant>) FROM <readers> q WHERE <lookup>)
+            !(SELECT coalesce(q.LAST, <constant>) FROM <readers> q WHERE <lookup> GROUP BY ROLLUP (q.LAST) ORDER BY 1 LIMIT 1)
             !(SELECT lag(q.LAST, 1, <constant>) OVER (ORDER BY q.name) FROM <readers> q WHERE <lookup>)
             !(SELECT (array_agg(q.LAST ORDER BY q.name))[1] FROM <readers> q WHERE <lookup>)
             !(SELECT p.LAST FROM views.PREFIXprogress p WHERE p.name = <key>)""",
