@@ -104,6 +104,11 @@ final class Admission {
         }
     }
 
+    /** Whether a leader commits a fresh entry. Blocks on silent peers. */
+    boolean groupCommits() throws SupersededException {
+        return vouchedByLeader(poll()).isPresent();
+    }
+
     private Map<NodeSpec, PeerStatus> poll() {
         Map<NodeSpec, PeerStatus> answers = PeerChannels.answers(config.others(), peers::status);
         silent = config.others().stream()

@@ -7,16 +7,25 @@ import java.nio.file.Path;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto.SnapshotChunkProto;
+import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.util.FileUtils;
 import org.apache.ratis.util.function.CheckedFunction;
 
 /** Takes in one snapshot at a time. Ratis would keep the files of every broken transfer until they fill the disk. */
 final class IncomingSnapshots {
+    /** The member's own state is of no more use, and takes the room that the leader's needs. */
+    static final class NoRoomException extends IOException {
+        NoRoomException() {
+            super("The leader's snapshot does not fit beside this member's own");
+        }
+    }
+
     private final Path staging;
     private final StateMachine machine;
     private String transfer = "";
     private SnapshotChunkProto chunk = SnapshotChunkProto.getDefaultInstance();
     private TransferCheck check;
+    private volatile LogPosition tooLarge = LogPosition.EMPTY;
 
     IncomingSnapshots(Path staging, StateMachine machine) {
         this.staging = staging;
@@ -38,6 +47,10 @@ final class IncomingSnapshots {
                     FileUtils.deleteFully(folder);
                 }
             }
+            long room = Files.getFileStore(staging).getUsableSpace() - machine.reservedBytes();
+            tooLarge = chunk.getTotalSize() > room
+                    ? LogPosition.of(TermIndex.valueOf(chunk.getTermIndex()))
+                    : LogPosition.EMPTY;
         } else if (!chunk.getRequestId().equals(transfer)) {
             throw new IOException("Another snapshot has begun to arrive, and this one's first files are gone");
         }
@@ -46,6 +59,11 @@ final class IncomingSnapshots {
             check.passed(chunk);
         }
         return reply;
+    }
+
+    /** Whether a member with this log still needs the snapshot that last began to arrive, which did not fit its disk. */
+    boolean lacksRoom(LogPosition log) {
+        return !log.reaches(tooLarge);
     }
 
     /** For when Ratis has stored the last chunk, and has yet to replace this member's own snapshot. */

@@ -60,6 +60,7 @@ final class RatisRun implements Admission.Local, AutoCloseable {
     private final BooleanSupplier acceptsLoss;
     private final RaftGroupId group;
     private final Snapshots snapshots;
+    private final IncomingSnapshots incoming;
     private final LogHold hold;
     private final Pace pace = new Pace();
     private final DurableNames names;
@@ -98,7 +99,7 @@ final class RatisRun implements Admission.Local, AutoCloseable {
         this.snapshots = new Snapshots(config, machine);
         this.hold = new LogHold(config.snapshotEveryBytes());
         this.names = new DurableNames(config, this::fail);
-        var incoming = new IncomingSnapshots(Snapshots.staging(config), machine);
+        this.incoming = new IncomingSnapshots(Snapshots.staging(config), machine);
         this.adapter = new MachineAdapter(config, machine, snapshots, incoming, names, peers, this::fail);
         this.catchUp = new CatchUp(config.group().electionTimeout());
         this.relief = new Relief(config, peers, machine);
@@ -209,6 +210,24 @@ final class RatisRun implements Admission.Local, AutoCloseable {
     }
 
     /**
+     * Gives up a state that keeps the leader's snapshot out. This member can take no entry meanwhile, so a fresh commit
+     * proves that a majority holds everything without it. Blocks on silent peers.
+     */
+    void makeRoom() {
+        try {
+            if (lacksRoom() && !lastEntry().equals(LogPosition.EMPTY) && admission.groupCommits() && lacksRoom()) {
+                fail(new IncomingSnapshots.NoRoomException());
+            }
+        } catch (IOException e) {
+            fail(e);
+        }
+    }
+
+    private boolean lacksRoom() {
+        return incoming.lacksRoom(lastEntry());
+    }
+
+    /**
      * Takes a snapshot when one is due, and purges up to the one before it, so that a short absence needs no snapshot.
      * Without room it keeps no such spare, since no writes may come to bring the next snapshot about.
      * Both wait {@linkplain LogHold a while} for a follower that is catching up, which needs the files and the entries.
@@ -254,14 +273,16 @@ final class RatisRun implements Admission.Local, AutoCloseable {
                 && follower.getLastRpcResponseTime().elapsedTimeMs() < FOLLOWER_PATIENCE.toMillis();
     }
 
+    private LogPosition lastEntry() {
+        LogPosition log = LogPosition.of(division().getRaftLog().getLastEntryTermIndex());
+        SnapshotInfo snapshot = snapshots.getLatestSnapshot();
+        return snapshot != null && snapshot.getIndex() > log.index() ? LogPosition.of(snapshot.getTermIndex()) : log;
+    }
+
     @Override
     public PeerStatus status() {
         RaftServer.Division local = division();
-        LogPosition log = LogPosition.of(local.getRaftLog().getLastEntryTermIndex());
-        SnapshotInfo snapshot = snapshots.getLatestSnapshot();
-        if (snapshot != null && snapshot.getIndex() > log.index()) {
-            log = LogPosition.of(snapshot.getTermIndex());
-        }
+        LogPosition log = lastEntry();
         // The floor is read first: the term was raised before it was set.
         Floor floor = admission.floor();
         long term = Math.max(local.getInfo().getCurrentTerm(), log.term());
@@ -427,6 +448,9 @@ final class RatisRun implements Admission.Local, AutoCloseable {
                     ("It cannot tell whether its disk is current without a leader, or else %s. Start them, or if they are"
                                     + " lost for good, start this node with --accept-data-loss.")
                             .formatted(String.join(", ", admission.silent())));
+        }
+        if (incoming.lacksRoom(adapter.applied())) {
+            return List.of("Its disk has too little room for its leader's snapshot. Free some space.");
         }
         if (!hasLeader) {
             return List.of("It has no leader: a majority of its group is down, cut off or electing.");

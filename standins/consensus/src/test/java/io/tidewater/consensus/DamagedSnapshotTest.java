@@ -10,7 +10,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -88,16 +87,17 @@ class DamagedSnapshotTest {
 
     private static void purgeAndSettle(TestGroup group) throws IOException {
         group.startAll();
-        group.writeUntilPurged(-1);
+        until("the first segments are gone from the disks", () -> {
+            group.write(20);
+            return group.running().allMatch(member -> lacksFirstSegment(group, member));
+        });
         group.awaitAgreement();
-        until(
-                "the first segments are gone from the disks",
-                () -> IntStream.range(0, 3).allMatch(member -> lacksFirstSegment(group, member)));
     }
 
     private static boolean lacksFirstSegment(TestGroup group, int member) {
         String[] names = Segment.directory(group.config(member, false)).toFile().list();
-        return Arrays.stream(names).noneMatch(name -> name.startsWith("log_0-"));
+        return group.hasSnapshotAfter(member, 0)
+                && Arrays.stream(names).noneMatch(name -> name.startsWith("log_0-") || name.equals("log_inprogress_0"));
     }
 
     private static boolean awaitsACopy(TestGroup group, int member) {

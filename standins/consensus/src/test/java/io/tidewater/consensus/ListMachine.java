@@ -34,6 +34,7 @@ final class ListMachine implements StateMachine {
     volatile boolean cutOff;
     volatile boolean verifies = true;
     volatile boolean damageSeen;
+    volatile boolean fitsOneState;
     final AtomicInteger probes = new AtomicInteger();
     volatile boolean survivesLossOfLog = true;
     volatile Runnable beforeApply = () -> {};
@@ -79,6 +80,9 @@ final class ListMachine implements StateMachine {
 
     @Override
     public void verifyFile(Path file) throws IOException {
+        if (fitsOneState && !words.isEmpty()) {
+            throw new IOException("No space left on device");
+        }
         if (verifies && file.endsWith("words")) {
             read(file);
         }
@@ -129,6 +133,11 @@ final class ListMachine implements StateMachine {
     @Override
     public long oldestNeededIndex() {
         return hold;
+    }
+
+    @Override
+    public long reservedBytes() {
+        return fitsOneState ? Long.MAX_VALUE / 2 : 0;
     }
 
     @Override

@@ -222,6 +222,28 @@ class RecoveryTest {
         }
     }
 
+    @Test
+    void aLaggardWithoutRoomForTwoStatesDropsItsOwn() throws IOException {
+        try (var group = new TestGroup(directory, 3, OFTEN)) {
+            group.startAll();
+            group.write(100);
+            until("it has a snapshot", () -> group.hasSnapshotAfter(0, 0));
+            group.stop(0);
+            long first = group.write(1);
+            until("the others have purged what it needs", () -> {
+                group.write(20);
+                return group.running()
+                        .allMatch(member -> group.hasSnapshotAfter(member, first) && !group.canRead(member, first));
+            });
+
+            group.fitsOneState = true;
+            group.start(0);
+
+            group.awaitAgreement();
+            assertThat(group.disk(0).toFile().list()).containsExactly("consensus");
+        }
+    }
+
     /** A wiped follower's answer can arrive between the sender's decision against a snapshot and its next request. */
     @Test
     @Timeout(120)

@@ -32,6 +32,7 @@ final class TestGroup implements AutoCloseable {
     final ListMachine[] machines;
     long hold = Long.MAX_VALUE;
     boolean survivesLossOfLog = true;
+    boolean fitsOneState;
     Runnable beforeApply = () -> {};
     Runnable beforeRestore = () -> {};
     private final long snapshotEveryBytes;
@@ -89,6 +90,7 @@ final class TestGroup implements AutoCloseable {
     void start(int member, boolean acceptDataLoss) throws IOException {
         machines[member] = new ListMachine();
         machines[member].hold = hold;
+        machines[member].fitsOneState = fitsOneState;
         machines[member].survivesLossOfLog = survivesLossOfLog;
         machines[member].beforeApply = beforeApply;
         machines[member].beforeRestore = beforeRestore;
