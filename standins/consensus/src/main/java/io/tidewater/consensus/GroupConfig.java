@@ -15,6 +15,9 @@ import java.util.List;
  */
 public record GroupConfig(
         Group group, NodeSpec self, boolean acceptDataLoss, int maxEntryBytes, long snapshotEveryBytes) {
+    /** Ratis keeps about 230 bytes of heap for each entry of its log, however small. So many take under half of it. */
+    public static final long MAX_LOG_ENTRIES = Runtime.getRuntime().maxMemory() / 512;
+
     public GroupConfig {
         if (!group.members().contains(self)) {
             throw new IllegalArgumentException("%s is not one of the members %s".formatted(self, group.members()));

@@ -96,7 +96,7 @@ final class RatisRun implements Admission.Local, AutoCloseable {
         this.incarnations = fence.incarnations();
         this.acceptsLoss = acceptsLoss;
         this.group = RatisSettings.groupId(config.name());
-        this.snapshots = new Snapshots(config, machine);
+        this.snapshots = new Snapshots(config, machine, GroupConfig.MAX_LOG_ENTRIES);
         this.hold = new LogHold(config.snapshotEveryBytes());
         this.names = new DurableNames(config, this::fail);
         this.incoming = new IncomingSnapshots(Snapshots.staging(config), machine);
@@ -233,7 +233,9 @@ final class RatisRun implements Admission.Local, AutoCloseable {
      * Both wait {@linkplain LogHold a while} for a follower that is catching up, which needs the files and the entries.
      */
     void compactLog() throws IOException {
+        RaftLog log = division().getRaftLog();
         if (division().getInfo().isLeader()
+                && log.getNextIndex() - log.getStartIndex() < GroupConfig.MAX_LOG_ENTRIES
                 && followers.values().stream().anyMatch(this::isCatchingUp)
                 && hold.lasts(snapshots.appliedBytes(), snapshots.latestBytes(), room())) {
             return;
@@ -249,7 +251,6 @@ final class RatisRun implements Admission.Local, AutoCloseable {
         }
         // Ratis deletes files on the thread that syncs entries, so a large purge would hold up commits.
         if (purgedThrough < previousLabel) {
-            RaftLog log = division().getRaftLog();
             long from = Math.max(purgedThrough, log.getStartIndex());
             purgedThrough = Math.min(previousLabel, from + Math.ceilDiv(latestLabel - from, PURGE_STEPS));
             var _ = log.purge(purgedThrough);

@@ -10,6 +10,8 @@ import java.util.OptionalLong;
  * was open there. It remembers the state at points along that log, since capture can only start from one of those.
  */
 public final class Retention {
+    private static final int STEP_ENTRIES = 4096;
+
     private final long stepBytes;
     /** From the floor to the newest point that is wholly published. Never empty. */
     private final Deque<LogState> published = new ArrayDeque<>();
@@ -20,18 +22,33 @@ public final class Retention {
 
     /**
      * @param reached the newest remembered point that is wholly published
+     * @param newestIndex the last entry
      * @param bytes all the log that is kept
      * @param unpublishedBytes the part of it that would be kept if no transaction were open
      * @param heldBy the open transaction that keeps the rest
      */
-    public record Backlog(LogState floor, LogState reached, long bytes, long unpublishedBytes, OptionalLong heldBy) {}
+    public record Backlog(
+            LogState floor,
+            LogState reached,
+            long newestIndex,
+            long bytes,
+            long unpublishedBytes,
+            OptionalLong heldBy) {
+        public long entries() {
+            return newestIndex - floor.index();
+        }
 
-    /** @param stepBytes the distance between remembered points */
+        public long unpublishedEntries() {
+            return newestIndex - reached.index();
+        }
+    }
+
+    /** @param stepBytes the greatest distance between remembered points */
     public Retention(LogState start, long stepBytes) {
         this.stepBytes = stepBytes;
         published.add(start);
         newest = start;
-        backlog = new Backlog(start, start, 0, 0, OptionalLong.empty());
+        backlog = new Backlog(start, start, start.index(), 0, 0, OptionalLong.empty());
     }
 
     /** Any thread may ask. */
@@ -44,7 +61,9 @@ public final class Retention {
         boolean beforeFirstChunk =
                 !newest.open().keySet().containsAll(state.open().keySet());
         if (newest.index() > lastPoint.index()
-                && (beforeFirstChunk || state.bytes() - lastPoint.bytes() >= stepBytes)) {
+                && (beforeFirstChunk
+                        || state.bytes() - lastPoint.bytes() >= stepBytes
+                        || state.index() - lastPoint.index() >= STEP_ENTRIES)) {
             unpublished.add(newest);
         }
         newest = state;
@@ -67,6 +86,7 @@ public final class Retention {
         backlog = new Backlog(
                 floor,
                 reached,
+                state.index(),
                 state.bytes() - floor.bytes(),
                 state.bytes() - reached.bytes(),
                 oldestStillOpen(reached));

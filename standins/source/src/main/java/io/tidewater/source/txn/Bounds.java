@@ -1,5 +1,7 @@
 package io.tidewater.source.txn;
 
+import static io.tidewater.consensus.GroupConfig.MAX_LOG_ENTRIES;
+
 import io.tidewater.pgsql.PgException;
 import io.tidewater.pgsql.SqlState;
 import io.tidewater.source.commitlog.Retention.Backlog;
@@ -18,6 +20,7 @@ public final class Bounds {
 
     private static final long WORTH_FREEING_BYTES = 256 << 20;
     private static final Duration LONGEST_DELAY = Duration.ofMillis(200);
+    private static final String ENTRY_BOUND = "as many log entries as source.heap allows";
 
     private final long maxBacklogBytes;
     private final long maxPendingRows;
@@ -50,7 +53,7 @@ public final class Bounds {
                 .map(cause -> "The source refuses writes: " + cause + ".")
                 .or(() -> Optional.of(
                                 backlogFill(backlog) > pendingFill(pendingRows)
-                                        ? "source.max_backlog"
+                                        ? logBound(backlog)
                                         : "source.max_pending_rows")
                         .filter(_ -> delay(backlog, pendingRows).isPositive())
                         .map(bound ->
@@ -77,20 +80,26 @@ public final class Bounds {
         boolean atBound =
                 backlog.bytes() >= ABORT_FROM * maxBacklogBytes || (diskFull && heldBytes >= WORTH_FREEING_BYTES);
         // While capture is the greater cause, a rollback would free little.
-        return atBound && heldBytes >= backlog.unpublishedBytes() ? backlog.heldBy() : OptionalLong.empty();
+        boolean holdsBytes = atBound && heldBytes >= backlog.unpublishedBytes();
+        boolean holdsEntries = backlog.entries() >= ABORT_FROM * MAX_LOG_ENTRIES
+                && backlog.entries() >= 2 * backlog.unpublishedEntries();
+        return holdsBytes || holdsEntries ? backlog.heldBy() : OptionalLong.empty();
     }
 
-    PgException abortedAtBound() {
+    PgException abortedAtBound(Backlog backlog) {
         return new PgException(
                         SqlState.INSUFFICIENT_RESOURCES,
                         "the transaction was rolled back, because the log kept since it began "
-                                + (diskFull ? "has filled the disk" : "reached source.max_backlog"))
+                                + (diskFull ? "has filled the disk" : "reached " + logBound(backlog)))
                 .withHint("Commit sooner, or make room for more log.");
     }
 
     private Optional<String> refusal(Backlog backlog, long pendingRows) {
         if (diskFull) {
             return Optional.of("the source's disk is full");
+        }
+        if (backlog.entries() >= MAX_LOG_ENTRIES) {
+            return Optional.of("the log held for capture has reached " + ENTRY_BOUND);
         }
         if (backlog.bytes() >= maxBacklogBytes) {
             return Optional.of(
@@ -105,7 +114,15 @@ public final class Bounds {
 
     /** Log that only an open transaction holds does not count: slowing the others would not end that transaction. */
     private double backlogFill(Backlog backlog) {
-        return (double) backlog.unpublishedBytes() / maxBacklogBytes;
+        return Math.max(
+                (double) backlog.unpublishedBytes() / maxBacklogBytes,
+                (double) backlog.unpublishedEntries() / MAX_LOG_ENTRIES);
+    }
+
+    private String logBound(Backlog backlog) {
+        return (double) backlog.entries() / MAX_LOG_ENTRIES > (double) backlog.bytes() / maxBacklogBytes
+                ? ENTRY_BOUND
+                : "source.max_backlog";
     }
 
     private double pendingFill(long pendingRows) {

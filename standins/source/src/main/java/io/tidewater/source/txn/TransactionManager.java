@@ -150,7 +150,8 @@ public final class TransactionManager {
     public void abortTransactionAtBound() {
         bounds.transactionToAbort(replica.backlog()).stream()
                 .mapToObj(chunked::get)
-                .filter(transaction -> transaction != null && transaction.condemn(bounds.abortedAtBound()))
+                .filter(transaction ->
+                        transaction != null && transaction.condemn(bounds.abortedAtBound(replica.backlog())))
                 .forEach(transaction -> environment.io().execute(transaction::rollback));
     }
 

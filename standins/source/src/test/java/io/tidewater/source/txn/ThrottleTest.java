@@ -3,6 +3,7 @@ package io.tidewater.source.txn;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
+import io.tidewater.consensus.GroupConfig;
 import io.tidewater.pgsql.PgException;
 import io.tidewater.source.commitlog.LogState;
 import io.tidewater.source.commitlog.Retention.Backlog;
@@ -13,7 +14,7 @@ class ThrottleTest {
     private final Bounds bounds = new Bounds(1000, 100);
 
     private static Backlog backlog(long bytes, long unpublishedBytes) {
-        return new Backlog(LogState.INITIAL, LogState.INITIAL, bytes, unpublishedBytes, OptionalLong.of(7));
+        return new Backlog(LogState.INITIAL, LogState.INITIAL, 0, bytes, unpublishedBytes, OptionalLong.of(7));
     }
 
     @Test
@@ -29,6 +30,23 @@ class ThrottleTest {
         assertThat(bounds.transactionToAbort(backlog(900, 10))).isEmpty();
         assertThat(bounds.transactionToAbort(backlog(990, 10))).hasValue(7);
         assertThat(bounds.transactionToAbort(backlog(990, 980))).isEmpty();
+    }
+
+    @Test
+    void theNumberOfEntriesIsBoundedLikeTheirBytes() {
+        long most = GroupConfig.MAX_LOG_ENTRIES;
+        assertThat(bounds.problem(tinyEntries(most / 2, 0), 0)).isEmpty();
+        assertThat(bounds.delay(tinyEntries(most * 9 / 10, 0), 0)).isPositive();
+        assertThat(bounds.problem(tinyEntries(most, 0), 0).orElseThrow()).contains("refuses", "source.heap");
+        assertThat(bounds.transactionToAbort(tinyEntries(most, 0))).isEmpty();
+        assertThat(bounds.transactionToAbort(tinyEntries(most / 2, most / 2))).isEmpty();
+        assertThat(bounds.transactionToAbort(tinyEntries(most, most))).hasValue(7);
+    }
+
+    private static Backlog tinyEntries(long count, long published) {
+        LogState floor = LogState.INITIAL;
+        var reached = new LogState(published, 0, 0, floor.head(), floor.catalog(), floor.open());
+        return new Backlog(floor, reached, count, 0, 0, OptionalLong.of(7));
     }
 
     @Test
