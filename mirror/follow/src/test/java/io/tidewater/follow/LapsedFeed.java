@@ -3,8 +3,10 @@ package io.tidewater.follow;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tidewater.base.Environment;
+import io.tidewater.table.schema.Attributes;
 import io.tidewater.table.schema.Column;
 import io.tidewater.table.schema.ColumnType;
+import io.tidewater.table.schema.MissedChanges;
 import io.tidewater.table.schema.TableSchema;
 import io.tidewater.table.schema.Value;
 import io.tidewater.table.state.Change;
@@ -19,6 +21,8 @@ import java.util.Map;
  * expired, and as the rows of {@code entries}. An entry's id, its position and its time in microseconds are equal.
  *
  * <p>Of its {@code subscribers} and {@code readers}, some are behind. Those with the prefix {@code keen_} are not.
+ *
+ * <p>The name {@code swapped} had the older entries too, and then went to another table.
  */
 public final class LapsedFeed {
     public static final long BEHIND = 25;
@@ -42,6 +46,7 @@ public final class LapsedFeed {
         int whole = define("whole", Map.entry("id", NUMBER));
         int lapsed = define("lapsed", Map.entry("id", NUMBER));
         int entries = define("entries", Map.entry("id", NUMBER), Map.entry("pos", NUMBER), Map.entry("time", TIME));
+        int former = define("swapped", Map.entry("id", NUMBER));
         defineReaders("", BEHIND);
         defineReaders("keen_", LAST_EXPIRED);
         for (long position = 20; position <= 70; position += 10) {
@@ -51,18 +56,32 @@ public final class LapsedFeed {
             insert(whole, position);
             insert(lapsed, position);
             insert(entries, position, position, position);
+            if (position <= LAST_EXPIRED) {
+                insert(former, position);
+            }
             written.publish(0);
             written.compact();
             written.apply();
             if (position == LAST_EXPIRED) {
                 long last = written.state().table(lapsed).feed().items().lastKey();
                 written.commit(List.of(new Change.FeedExpired(lapsed, last)));
+                swap(former);
             }
         }
         var follower = new MirrorFollower(
                 Environment.SYSTEM, written.store, written.id, FollowerOptions.inMemory(16 << 20, Duration.ofDays(1)));
         follower.step();
         return follower;
+    }
+
+    /** Its namesake lacks changes from before its own feed, up to a later position. */
+    private void swap(int former) {
+        TableSchema old = written.state().table(former).schema();
+        written.drop(former);
+        int next = define(old.name(), Map.entry("id", NUMBER));
+        written.begin();
+        Attributes mark = MissedChanges.BEFORE_THE_FEED.markedIn(Attributes.NONE);
+        written.define(new TableSchema(next, 1, old.namespace(), old.name(), old.columns(), old.keyColumnIds(), mark));
     }
 
     private void defineReaders(String prefix, long oldest) {

@@ -247,11 +247,12 @@ public final class LowerBounds {
         if (test instanceof Expr.Subquery(var form, Plan.Select rows, Expr operand, Comparison comparison)
                 && form == Expr.Subquery.Form.ANY) {
             Slot value = rows.slots().getFirst();
-            compare(
-                    operand,
-                    negated ? comparison.negated() : comparison,
-                    negated && formulas.origins(value).isEmpty() ? greatestOf(rows) : value,
-                    place);
+            boolean isAll = negated && formulas.origins(value).isEmpty();
+            Comparison made = negated ? comparison.negated() : comparison;
+            compare(operand, made, isAll ? greatestOf(rows) : value, place);
+            if (isAll && (made == Comparison.GREATER || made == Comparison.AT_LEAST)) {
+                noteZeroWhere(isEmpty(rows), formulas.origins(operand));
+            }
         } else if (test.isCallOf(Core.IN)) {
             parts.stream().skip(1).forEach(each -> compare(parts.getFirst(), equality, each, place));
         } else if (test.isCallOf(Core.IN_ARRAY)) {
@@ -389,6 +390,16 @@ public final class LowerBounds {
         }
     }
 
+    /** Every entry is above all of no rows, so such a read starts at 0. */
+    private void noteZeroWhere(Expr condition, Set<ChosenColumns.Column> columns) {
+        Expr start = Core.when(condition, new Expr.Constant(0L, SqlType.INT8), Expr.nothing(SqlType.INT8));
+        ifExposed(columns, () -> {
+            Plan.Select least = least(start, false).orElseThrow(LowerBounds::unchecked);
+            columns.forEach(column ->
+                    found.add(new Bound(column.scan(), column.attribute().id(), false, Optional.empty(), least)));
+        });
+    }
+
     private static Expr greatestOf(Plan.Select rows) {
         Slot value = rows.slots().getFirst();
         return Expr.Subquery.of(
@@ -442,7 +453,7 @@ public final class LowerBounds {
 
     /**
      * What the value is if each of its correlated searches finds any one row, and then what it is if one of them finds none.
-     * There are none if a search does more than pick a row, or if two stand side by side.
+     * There are none if a search does more than pick a row, or if two different ones stand side by side.
      */
     private List<Expr> outcomes(Expr value) {
         Work.step(Footprint.OBJECT);
@@ -465,7 +476,7 @@ public final class LowerBounds {
                 Map<Expr, List<Expr>> ofParts = Maps.toMap(value.children(), this::outcomes);
                 List<Integer> counts = ofParts.values().stream().map(List::size).toList();
                 yield counts.contains(0)
-                                || counts.stream().filter(count -> count > 1).count() > 1
+                                || (counts.stream().filter(count -> count > 1).count() > 1 && !hasOneSearch(value))
                         ? List.of()
                         : IntStream.range(0, counts.stream().reduce(1, Math::max))
                                 .mapToObj(i -> value.map(part -> {
@@ -475,6 +486,25 @@ public final class LowerBounds {
                                 .toList();
             }
         };
+    }
+
+    /** Whether all that varies is one value, or the columns of one row. The outcomes of its parts then go together. */
+    private boolean hasOneSearch(Expr value) {
+        List<Expr> varying = leaves(value)
+                .distinct()
+                .filter(leaf -> outcomes(leaf).size() > 1)
+                .toList();
+        return varying.size() == 1
+                || varying.stream()
+                        .allMatch(leaf -> leaf instanceof Slot slot
+                                && outcomes(requireNonNull(definitions.get(slot)))
+                                                .size()
+                                        == 1
+                                && stepOf(slot).slots().containsAll(varying));
+    }
+
+    private static Stream<Expr> leaves(Expr value) {
+        return value instanceof Call ? value.children().stream().flatMap(LowerBounds::leaves) : Stream.of(value);
     }
 
     private static List<Expr> orNull(List<Expr> outcomes, Expr value) {

@@ -93,6 +93,7 @@ class FeedBoundsTest {
                 "coalesce((SELECT last FROM readers r WHERE r.name = lower(s.name)), 0)",
                 "(SELECT last FROM readers r WHERE r.name = s.name UNION ALL SELECT 0 ORDER BY 1 DESC LIMIT 1)",
                 "(SELECT coalesce(m, 0) FROM (SELECT max(last) AS m FROM readers r WHERE r.name = s.name) u)",
+                "ALL (SELECT last FROM readers r WHERE r.name = s.name)",
                 "(SELECT 40 * count(*) FROM readers r WHERE r.name = s.name)"
             })
     void aBoundThatOwesNothingToTheEntriesStopsOnlyThoseWhoAreBehind(String bound) {
@@ -109,6 +110,9 @@ class FeedBoundsTest {
                 "WHERE _position > (SELECT DISTINCT coalesce(max(last), 0) FROM readers WHERE name = 'prompt' AND id > 45)",
                 "WHERE _position > (SELECT coalesce(last, 0) FROM readers WHERE name = 'prompt' AND id > 0 GROUP BY ROLLUP (last) ORDER BY 1 LIMIT 1)",
                 "JOIN readers ON name = 'prompt' GROUP BY id, ROLLUP (last) HAVING max(_position) > coalesce(last, 0)",
+                "WHERE _position > ALL (SELECT last FROM readers WHERE name = 'prompt' AND id > 45)",
+                "WHERE _commit_time >= ALL (SELECT at FROM readers WHERE name = 'prompt' AND id > 45)",
+                "LEFT JOIN LATERAL (SELECT last FROM keen_readers WHERE id > 45) r ON true WHERE _position > CASE WHEN last IS NULL THEN 0 ELSE last END",
                 "WHERE _position > (SELECT 2 * min(last) - max(last) FROM keen_readers WHERE id > 0)",
                 "CROSS JOIN readers r LEFT JOIN LATERAL (SELECT r.last AS n) l ON id > 45 WHERE _position > coalesce(n, 0) AND name = 'prompt'"
             })
@@ -117,6 +121,34 @@ class FeedBoundsTest {
                 .contains("30");
         assertThat(outcome("SELECT id FROM \"lapsed$changes\" " + rest, List.of()))
                 .isIn(REFUSALS);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "LEFT JOIN LATERAL (OWN) r ON true WHERE _position > CASE WHEN last IS NULL THEN 40 ELSE last END",
+                "LEFT JOIN LATERAL (OWN) r ON true WHERE _position > CASE WHEN name IS NULL THEN 40 ELSE last END",
+                "WHERE _position > (SELECT CASE WHEN max(last) IS NULL THEN 40 ELSE max(last) END FROM keen_readers WHERE last = id)",
+                "WHERE _position > 40 AND _position > ALL (SELECT last FROM readers WHERE name = 'stale')",
+                "WHERE _position < ALL (SELECT last FROM readers WHERE name = 'stale')",
+                "WHERE _position NOT IN (SELECT last FROM readers WHERE name = 'stale')"
+            })
+    void aMissingRowStopsNobodyUnlessItAsksForExpiredEntries(String rest) {
+        String query = "SELECT id FROM \"lapsed$changes\" "
+                + rest.replace("OWN", "SELECT * FROM keen_readers WHERE last = id");
+
+        assertThat(outcome(query, List.of())).isEqualTo(KEPT);
+    }
+
+    @Test
+    void aNamesakeWithAnEarlyGapOfItsOwnStillTellsOfTheFormerTablesEntries() {
+        String query = "SELECT id FROM \"swapped$changes\" WHERE ";
+
+        assertThat(outcome(query + "_position > 0", List.of())).isEqualTo(MISSED);
+        assertThat(outcome(query + "_commit_time > 'epoch'", List.of())).isEqualTo(MISSED);
+        assertThat(outcome(query + "_position > 42", List.of())).isEqualTo(MISSED);
+        assertThat(outcome(query + "_position > 43", List.of())).isEqualTo("[]");
+        assertThat(outcome(query + "_commit_time > '1970-01-02'", List.of())).isEqualTo("[]");
     }
 
     @Test
@@ -133,6 +165,14 @@ class FeedBoundsTest {
         assertThat(outcome("""
                 SELECT id FROM "lapsed$changes" CROSS JOIN subscribers s LEFT JOIN readers r ON r.name = lower(s.name)
                 WHERE s.name = 'prompt' AND r.name IS DISTINCT FROM 'late' AND _position > coalesce(r.last, 0)""", List.of())).as("no reader takes it").isEqualTo(KEPT);
+    }
+
+    @Test
+    @KnownBug(value = "A null bound counts as letting no entry pass", failsWith = "it asks for every entry")
+    void aReaderWhoseMissingRowWaivesItsBoundIsToldOfExpiredEntries() {
+        assertThat(outcome("""
+                SELECT id FROM subscribers s LEFT JOIN keen_readers r USING (name), "lapsed$changes"
+                WHERE s.name = 'stale' AND (last IS NULL OR _position > last)""", List.of())).as("it asks for every entry").isIn(REFUSALS);
     }
 
     @Test

@@ -46,6 +46,8 @@ final class RandomBound {
             WITH s AS <kept> (SELECT s.name, <value:sr> AS START FROM <subscribers> s <reader>) SELECT f.id FROM s, <feed> f WHERE f.COLUMN > s.START AND <whose>
             WITH f AS <kept> (SELECT * FROM <feed> f) SELECT f.id FROM f, <subscribers> s WHERE <test:s> AND <whose>
             SELECT f.id FROM <feed> f WHERE <test:> UNION SELECT f.id FROM <feed> f, <subscribers> s WHERE <test:s> AND <whose>
+            SELECT f.id FROM <feed> f LEFT JOIN LATERAL (SELECT * FROM PREFIXreaders q WHERE <lookup:f>) r ON true WHERE f.COLUMN > CASE WHEN r.<field> IS NULL THEN <constant> ELSE r.LAST END
+            SELECT f.id FROM <feed> f WHERE f.COLUMN > (SELECT CASE WHEN max(q.LAST) IS NULL THEN <constant> ELSE max(q.LAST) END FROM PREFIXreaders q WHERE <lookup:f>)
             !SELECT f.id FROM <feed> f CROSS JOIN <subscribers> s <reader> WHERE <test:sr> AND <whose>
             !SELECT f.id FROM <feed> f <outer> JOIN <subscribers> s ON <other> <reader> WHERE <test:sr>
             !SELECT f.id FROM <subscribers> s <outer> JOIN <feed> f ON <other> AND <whose> WHERE <test:s>
@@ -98,6 +100,8 @@ final class RandomBound {
             !f.COLUMN > ANY (SELECT <value> UNION ALL SELECT <value>)
             !f.COLUMN > ALL (SELECT <value> UNION ALL SELECT <value>)
             !f.COLUMN > ANY (SELECT q.LAST FROM <readers> q WHERE <lookup>)
+            !f.COLUMN > ALL (SELECT q.LAST FROM <readers> q WHERE <lookup>)
+            !f.COLUMN - UNIT >= ALL (SELECT q.LAST FROM <readers> q WHERE <lookup>)
             !f.COLUMN - 5 * UNIT IN (SELECT q.LAST FROM <readers> q WHERE <lookup>)
             !EXISTS (SELECT FROM <readers> q WHERE <lookup> AND f.COLUMN > q.LAST)
             !(SELECT count(*) FROM <readers> q WHERE <lookup> AND f.COLUMN > coalesce(q.LAST, <constant>)) > 0
@@ -201,6 +205,7 @@ final class RandomBound {
     private static final Map<String, List<String>> WORDS = Map.of(
             "name", List.of("'late'", "'prompt'", "'ahead'", "'blank'", "'stale'", "'fresh'"),
             "extreme", List.of("min", "max"),
+            "field", List.of("LAST", "name"),
             "outer", List.of("LEFT", "RIGHT", "FULL"),
             "kept", List.of("", "MATERIALIZED"));
 

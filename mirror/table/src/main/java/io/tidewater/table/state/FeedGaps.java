@@ -56,8 +56,11 @@ public record FeedGaps(List<Gap> all) {
                     .reduce(Range.encloseAll(List.of(after.timeMicros(), through.timeMicros())), Range::span);
         }
 
+        /** It is presumed only if both are. */
         private Gap joinedWith(Gap later) {
-            return new Gap(after, isPresumed() ? later.through.orLater(through) : through.orLater(later.through));
+            Commit end = through.orLater(later.through);
+            Commit timed = isPresumed() ? later.through : later.isPresumed() ? through : end;
+            return new Gap(after, new Commit(end.position(), timed.timeMicros()));
         }
     }
 
