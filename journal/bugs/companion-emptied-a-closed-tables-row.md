@@ -14,4 +14,6 @@
 
 **Tests.** `CompanionIT.theRowOfAClosedTableIsNotTakenForEmpty` and `theRowOfAClosedTableIsDeclinedInRarePlacesToo`, which failed before.
 
+**Still open.** A third tester (a model) found three more: `pg_input_is_valid`, `XMLTABLE`, and a temporary table whose list opens with a constraint. A list of places will not end this. `theRowOfAClosedTableIsDeclinedWhereATextNamesIt` is marked as expected to fail.
+
 **Cost.** None.

@@ -199,11 +199,6 @@ public interface Catalog {
         return Optional.empty();
     }
 
-    /** The domain that a column of a table or view was last seen to have. For a stored column it is the present one, or absent. */
-    default Optional<Relation.Name> domainOf(Relation relation, String column) {
-        return Optional.empty();
-    }
-
     /** Finds a partition of a table. Throws if the actor cannot read it by that name. */
     default Optional<Relation.Partition> partition(@Nullable String schema, String name, Actor actor) {
         return Optional.empty();

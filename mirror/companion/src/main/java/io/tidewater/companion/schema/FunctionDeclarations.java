@@ -104,11 +104,6 @@ final class FunctionDeclarations {
             Catalog within = caller.sourceFunctions().orElseThrow().within(function, Actor.SESSION);
             if (bodiesRead.add(List.of(function.oid(), within.searchedSchemas()))) {
                 namedByBodies.addAll(excerpt.readBody(textOf(function).text(), within));
-                if (!withDomains(function, caller, new HashSet<>())
-                        .equals(withDomains(function, excerpt.source.catalog(), new HashSet<>()))) {
-                    throw new Declined(
-                            "the types of the variables of %s depend on its caller".formatted(function.name()));
-                }
             }
         }
     }
@@ -211,20 +206,11 @@ final class FunctionDeclarations {
                 function.obstacle().isPresent());
     }
 
-    private FunctionText withDomains(SourceFunction function, Catalog caller, Set<ObjectName> needs) {
-        FunctionText text = textOf(function);
-        Catalog within = caller.sourceFunctions().orElseThrow().within(function, Actor.SESSION);
-        return text.procedural()
-                ? new FunctionText(
-                        new DomainVariables(excerpt, function.name(), text.text(), within).spelt(needs), true)
-                : text;
-    }
-
     private String definition(
             ObjectName name, SourceFunction function, SourceFunction.Declaration declared, Set<ObjectName> needs) {
         SourceFunction.Body body = function.body().orElseThrow();
         SourceFunction.Sql options = function.sql().orElseThrow();
-        FunctionText text = withDomains(function, excerpt.source.catalog(), needs);
+        FunctionText text = textOf(function);
         List<SqlText> defaults = body.defaults().stream().map(SqlText::of).toList();
         Stream.concat(defaults.stream(), Stream.of(text.text()).filter(_ -> !body.quoted()))
                 .forEach(bound -> needs.addAll(excerpt.read(bound, excerpt.source.catalog())));

@@ -78,7 +78,7 @@ public record SqlText(String sql, List<Token> tokens) {
                         .isPresent();
     }
 
-    boolean followsVariable(int index) {
+    private boolean followsVariable(int index) {
         int variable = index - (isKeyword(index - 1, "constant") ? 2 : 1);
         return at(variable).isIdentifier()
                 && (at(variable - 1).isSymbol(";") || isKeyword(variable - 1, "declare"))

@@ -2,14 +2,12 @@ package io.tidewater.query.system;
 
 import com.google.common.collect.HashBasedTable;
 import com.google.common.collect.Table;
-import io.tidewater.dialect.Relation;
 import io.tidewater.dialect.type.SqlType;
 import io.tidewater.pgsql.type.UserType;
 import io.tidewater.query.system.CatalogRows.Part;
 import io.tidewater.table.schema.Attributes;
 import io.tidewater.table.schema.Column;
 import io.tidewater.table.schema.ColumnDomain;
-import io.tidewater.table.schema.SourceDomain;
 import io.tidewater.table.schema.SourceView;
 import io.tidewater.table.schema.TableSchema;
 import java.util.Collection;
@@ -43,35 +41,6 @@ final class Domains {
             ColumnDomain.of(database, view.oid())
                     .forEach(domain -> add(domain, Part.TABLE.oid(view.id()), CatalogColumn.of(view)));
         }
-    }
-
-    /** A stored column's description has the oid of its domain, so a name that is out of date is never given for it. */
-    static Optional<Relation.Name> ofColumn(Attributes database, TableSchema table, String column) {
-        Optional<Column> stored = table.sourceColumns().stream()
-                .filter(it -> it.name().equals(column))
-                .findFirst();
-        return SourceView.oidOf(table)
-                .flatMap(oid -> listed(database, oid, CatalogColumn.of(table), column))
-                .filter(name -> stored.isEmpty()
-                        || SourceDomain.find(database, name.schema(), name.name())
-                                .map(domain -> domain.oids().getFirst().toString())
-                                .filter(stored.get().attributes().get("domain").orElse("")::equals)
-                                .isPresent());
-    }
-
-    static Optional<Relation.Name> ofColumn(Attributes database, SourceView view, String column) {
-        return listed(database, view.oid(), CatalogColumn.of(view), column);
-    }
-
-    private static Optional<Relation.Name> listed(
-            Attributes database, long oid, Map<Integer, CatalogColumn> columns, String name) {
-        return ColumnDomain.of(database, oid).stream()
-                .filter(domain -> domain.held().isEmpty()
-                        && Optional.ofNullable(columns.get(domain.columnId()))
-                                .filter(column -> column.name().equals(name))
-                                .isPresent())
-                .map(domain -> new Relation.Name(domain.namespace(), domain.name()))
-                .findFirst();
     }
 
     private static boolean hasLostDomain(TableSchema table, int number) {

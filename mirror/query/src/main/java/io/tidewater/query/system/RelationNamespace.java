@@ -261,20 +261,6 @@ public final class RelationNamespace {
         }
 
         @Override
-        public Optional<Relation.Name> domainOf(Relation relation, String column) {
-            Mirrored table = namespace.mirrored(relation);
-            if (table != null) {
-                return Domains.ofColumn(namespace.database, table.schema(), column);
-            }
-            return relation instanceof Relation.SourceView view
-                    ? namespace
-                            .views
-                            .find(new QualifiedName(view.schema(), view.name()))
-                            .flatMap(found -> Domains.ofColumn(namespace.database, found, column))
-                    : Optional.empty();
-        }
-
-        @Override
         public Optional<Relation.Partition> partition(@Nullable String schema, String name, Actor actor) {
             requireOneMeaning(schema, name);
             return Optional.ofNullable(schema)

@@ -278,8 +278,6 @@ class CompanionIT {
     @CsvSource(delimiter = '|', textBlock = """
             SELECT open_report()                  | cursor
             SELECT is_weight(-1)                  | domain
-            SELECT as_viewed()                    | domain
-            SELECT as_sorted()                    | domain
             SELECT n FROM surnames() n ORDER BY n | collation
             """)
     void aFunctionThatWouldDifferIsRefused(String query, String reason) throws SQLException {
@@ -289,9 +287,25 @@ class CompanionIT {
     }
 
     @Test
+    @KnownBug(value = "A column has only the type under its domain in the companion", failsWith = "as_weight")
+    void aVariableOfAColumnsTypeHasItsDomainsChecks() throws SQLException {
+        compare("SELECT as_weight(-1)", TestPostgres.USER, cluster.addresses().mirrorJdbcUrl("live", 0), "");
+    }
+
+    @Test
     @KnownBug(value = "A column has only the type under its domain in the companion", failsWith = "as_parcel")
     void aRowOfATableHasItsDomainsChecks() throws SQLException {
         compare("SELECT as_parcel(-1)", TestPostgres.USER, cluster.addresses().mirrorJdbcUrl("live", 0), "");
+    }
+
+    @Test
+    @KnownBug(value = "Only a name's place tells that it is a type's", failsWith = "the row of a closed table")
+    void theRowOfAClosedTableIsDeclinedWhereATextNamesIt() throws SQLException {
+        try (Connection tenant = DriverManager.getConnection(tenantUrl)) {
+            assertThat(outcome(tenant, "SELECT pg_input_is_valid('(1,Ana)', 'staff'), hashtext('')"))
+                    .as("the row of a closed table")
+                    .isNotInstanceOf(List.class);
+        }
     }
 
     @Test

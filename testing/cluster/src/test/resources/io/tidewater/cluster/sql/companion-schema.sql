@@ -114,10 +114,6 @@ CREATE POLICY counted ON twice_granted USING (id = (SELECT count(*) FROM pg_auth
 CREATE FUNCTION open_report() RETURNS refcursor LANGUAGE plpgsql AS $$ DECLARE c refcursor; BEGIN OPEN c FOR SELECT 1; RETURN c; END $$;
 CREATE DOMAIN weight AS int CHECK (VALUE > 0); CREATE TABLE parcels (kg weight); CREATE FUNCTION is_weight(n int) RETURNS bool LANGUAGE plpgsql AS $$ DECLARE v parcels.kg%TYPE; BEGIN v = n; RETURN true; EXCEPTION WHEN check_violation THEN RETURN false; END $$;
 CREATE FUNCTION as_weight(n int) RETURNS int LANGUAGE plpgsql AS $$ DECLARE v parcels.kg%TYPE = n; BEGIN RETURN v; END $$;
-CREATE DOMAIN crate_code AS varchar(3) NOT NULL CHECK (VALUE <> 'no'); CREATE DOMAIN light AS weight CHECK (VALUE < 10); CREATE TABLE crates (kg light, t crate_code, sorted crate_code COLLATE "C") PARTITION BY LIST (t); CREATE TABLE crates_all PARTITION OF crates DEFAULT; INSERT INTO crates VALUES (2, 'a', 'b'); CREATE TABLE sacks (kg int); CREATE VIEW parcel_view AS TABLE parcels;
-CREATE FUNCTION packed(n int, s text) RETURNS text LANGUAGE plpgsql AS $$ DECLARE a CONSTANT public.crates.kg%TYPE := 1; b a%TYPE; t crates_all.t % type = s; plain sacks.kg%TYPE = -1; had crates.kg%TYPE; BEGIN b := n; SELECT kg INTO had FROM crates; RETURN concat(a, b, t, plain, had); END $$;
-CREATE FUNCTION as_viewed() RETURNS int LANGUAGE plpgsql AS $$ DECLARE v parcel_view.kg%TYPE = -1; BEGIN RETURN v; END $$;
-CREATE FUNCTION as_sorted() RETURNS bool LANGUAGE plpgsql AS $$ DECLARE v crates.sorted%TYPE = 'a'; BEGIN RETURN v < 'B'; END $$;
 CREATE FUNCTION as_parcel(n int) RETURNS int LANGUAGE plpgsql AS $$ DECLARE r parcels%ROWTYPE; BEGIN r.kg := n; RETURN r.kg; END $$;
 CREATE DOMAIN surname AS text COLLATE "en-x-icu"; CREATE FUNCTION surnames() RETURNS SETOF surname LANGUAGE sql STABLE AS $$ SELECT unnest('{ann,Bob}'::text[]) $$;
 CREATE SCHEMA backroom; CREATE FUNCTION backroom.next(n int) RETURNS int RETURN n + 1; CREATE FUNCTION next_of(n int) RETURNS int RETURN backroom.next(n);

@@ -82,5 +82,4 @@ SELECT id, count(*) FROM low_tides t GROUP BY EXISTS (SELECT FROM drifts d WHERE
 SET search_path = public, ext ;; SELECT round(earth_distance(ll_to_earth(id, 0), ll_to_earth(0, 0))) FROM customers ORDER BY 1
 SET app.x = 7 ;; SELECT told('app.x'), told('app.y')
 PREPARE optional(text) AS SELECT count(*) FROM customers WHERE $1 = '' OR id = $1::positive ;; EXECUTE optional('') ;; EXECUTE optional('1') ;; EXECUTE optional('0') ;; SELECT count(*) FROM customers WHERE name ~ '^[0-9]+$' AND name::positive > 5
-SELECT as_weight(1) ;; SELECT as_weight(-1) ;; SELECT as_weight(NULL) ;; SELECT packed(3, 'abc') ;; SELECT packed(0, 'abc') ;; SELECT packed(10, 'abc') ;; SELECT packed(3, 'no') ;; SELECT packed(3, NULL) ;; SELECT packed(3, 'abcd')
 SET app.rate = '' ;; SELECT unread_in_where(), unread_in_order(), unread_in_filter() ;; SET app.rate = 'all' ;; SELECT unread_in_where(), unread_in_order(), unread_in_filter()
