@@ -23,3 +23,5 @@
 **Cost.** A composite that never lost a field is withheld too if 0.5.0 retyped its column, or if the upgrade began with a new copy. So is an open range that 0.5.0 retyped, if it has no codec. The tester's script has to wait for capture's description, which came 0.2 s after its first commit.
 
 **Tests.** `DroppedFieldsTest` and `FeedHistoryIT.thePastOfAnEarlierReleaseShowsNoFieldThatMayHaveBeenDropped` stand in for 0.5.0 by taking the mark out of the description. All four cases were also run on clusters upgraded from the real 0.5.0.
+
+**What a tester (a model) found in that fix.** `applied` still showed the field while apply was behind the upgrade, since it has the descriptions of its own position. It now gets the check of `as_of`; only the tester's script shows that, on a real upgrade. And that check took an array of a domain, or a range, for a type with fields: `FeedHistoryIT.thePastOfATypeWithoutFieldsIsServed`. A multirange still counts as one.

@@ -8,6 +8,8 @@
 
 **Fix.** A query node asks the others for theirs, as the built-in source does. It waits a second at most before it loads the logs, and keeps asking those that are silent. A head that it reads after an answer, and that is lower, closes the bucket.
 
+**Second try.** A new tester (a model) showed that `applied` still went back after a restore that the built-in source replays without a copy. Peers now tell their highest applied position too (`LateNodeTest.orBeforeWhatAPeerRemembers`).
+
 **Not chosen.** Passing the position in the nodes' agreement would leave no moment between a peer's start and its answer. It would change a protocol that must work beside 0.5.0.
 
 **Tests.** `LateNodeTest.refusesABucketThatIsBehindWhatAPeerHasSeen`, which fails without the fix, and the tester's script.

@@ -61,6 +61,7 @@ public final class NodeHost {
         store.register(metrics);
         disk.start(metrics);
         highest.ifPresent(it -> it.register(metrics));
+        highestApplied.ifPresent(it -> metrics.watch(Gauges.HIGHEST_APPLIED, it::value));
         metrics.watch(Gauges.PID, ProcessHandle.current()::pid);
         // A child that ends between two reads is missed by both, and a counter must not fall.
         var cpuSeconds = new DoubleAccumulator(Math::max, 0);

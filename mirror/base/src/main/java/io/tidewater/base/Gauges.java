@@ -12,6 +12,9 @@ public final class Gauges {
     public static final String CAPTURED_POSITION = "captured_position";
     /** Query and apply nodes, and PostgreSQL's capture: see {@link HighestPosition}. */
     public static final String HIGHEST_POSITION = "highest_position";
+
+    /** Query nodes: see {@link HighestPosition#applied}. */
+    public static final String HIGHEST_APPLIED = "highest_applied_position";
     /** Source or capture leader: CPU time of capture's threads. */
     public static final String CAPTURE_CPU_SECONDS = "capture_cpu_seconds_total";
     /** Any node: the newest position that it knows to be in the target tables. */

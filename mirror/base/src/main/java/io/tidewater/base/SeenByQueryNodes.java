@@ -10,6 +10,7 @@ public final class SeenByQueryNodes {
     private final AdminClient admin;
     private final Set<NodeSpec> silent = ConcurrentHashMap.newKeySet();
     private final LongAccumulator highest = new LongAccumulator(Math::max, 0);
+    private final LongAccumulator applied = new LongAccumulator(Math::max, 0);
 
     public SeenByQueryNodes(ClusterConfig config) {
         admin = new AdminClient(config);
@@ -25,6 +26,8 @@ public final class SeenByQueryNodes {
         return admin.ask(node).thenAccept(answer -> {
             Number seen = answer.gauges().get(Gauges.HIGHEST_POSITION);
             if (seen != null) {
+                applied.accumulate(
+                        answer.gauges().getOrDefault(Gauges.HIGHEST_APPLIED, 0).longValue());
                 highest.accumulate(seen.longValue());
                 silent.remove(node);
             }
@@ -33,5 +36,9 @@ public final class SeenByQueryNodes {
 
     public long highestPosition() {
         return highest.get();
+    }
+
+    public long highestApplied() {
+        return applied.get();
     }
 }

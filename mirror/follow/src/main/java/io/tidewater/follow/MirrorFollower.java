@@ -172,11 +172,17 @@ public final class MirrorFollower implements Mirror, AutoCloseable {
     /** This node's folder may be new, or as old as the bucket. A peer that is down must not keep it from starting. */
     private void askPeers(SeenByQueryNodes peers) {
         var _ = environment.await(peers.ask(), REQUESTS_PERIOD);
+        rememberApplied(peers.highestApplied());
         compareWith(peers::highestPosition);
         loop("ask what the query nodes have seen", () -> {
             environment.sleep(MAX_IDLE_PERIOD);
             var _ = environment.await(peers.ask(), ProvenReads.LIMIT);
+            rememberApplied(peers.highestApplied());
         });
+    }
+
+    void rememberApplied(long seenByPeer) {
+        follower.restoreGuard().rememberApplied(new Position(seenByPeer));
     }
 
     /** @param seen gives the highest position that a peer is known to have seen published */

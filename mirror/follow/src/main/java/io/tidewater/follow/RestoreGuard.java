@@ -36,6 +36,10 @@ final class RestoreGuard {
         uncompared = Optional.of(settings);
     }
 
+    synchronized void rememberApplied(Position applied) {
+        rememberedApplied = Comparators.max(rememberedApplied, applied);
+    }
+
     /** To be called with the first history, in which a bucket may have been closed and opened again since what is applied. */
     synchronized void observeFirst(History history) {
         Attributes database = history.version().database();

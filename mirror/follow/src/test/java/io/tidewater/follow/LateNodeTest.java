@@ -52,6 +52,16 @@ class LateNodeTest {
     }
 
     @Test
+    void orBeforeWhatAPeerRemembers() {
+        skip();
+        node.step();
+        node.rememberApplied(backup + 5);
+
+        assertRefusesOnlyApplied();
+        assertOpensWithApply();
+    }
+
+    @Test
     void servesItAfterAMereRestart() {
         remember(backup);
         skip();

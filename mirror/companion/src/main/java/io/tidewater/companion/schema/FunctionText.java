@@ -95,12 +95,16 @@ record FunctionText(SqlText text, boolean procedural) {
 
     /**
      * The source's planner reads a setting in a query's plain condition too, so there it may narrow a scan beneath any handler. It may
-     * never read one in a later argument, as of {@code coalesce}, in a {@code FILTER} or in a later clause.
+     * never read one in a later argument, as of {@code coalesce}, in a {@code FILTER}, in a later clause or before an {@code OR}.
      */
     private boolean isComparedSetting(int call) {
         if (!text.isKeyword(call, "current_setting")
                 || !text.isCall(call)
-                || !text.qualifier(call).orElse("pg_catalog").equals("pg_catalog")) {
+                || !text.qualifier(call).orElse("pg_catalog").equals("pg_catalog")
+                || text.words()
+                        .filter(index -> index > call)
+                        .takeWhile(index -> !text.at(index - 1).isSymbol(";"))
+                        .anyMatch(index -> text.isKeyword(index, "or"))) {
             return false;
         }
         int depth = 0;

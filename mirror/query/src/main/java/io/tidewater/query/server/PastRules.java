@@ -25,6 +25,7 @@ import io.tidewater.table.schema.Attributes;
 import io.tidewater.table.schema.ChoiceMarks;
 import io.tidewater.table.schema.Column;
 import io.tidewater.table.schema.DroppedFields;
+import io.tidewater.table.schema.SourceDomain;
 import io.tidewater.table.schema.SourceType;
 import io.tidewater.table.schema.TableSchema;
 import java.time.ZoneId;
@@ -75,6 +76,11 @@ final class PastRules {
                 && !SourceAccess.identityIn(past.database()).equals(SourceAccess.identityIn(present.database()))) {
             throw refusal("the source has been restored or reloaded since, and its exclusions chosen anew");
         }
+        checkFields(query, past, present);
+    }
+
+    /** For any read whose tables are described as at an earlier position, as in {@code applied}. */
+    static void checkFields(BoundQuery query, Snapshot past, Snapshot present) {
         for (int index = 0; index < query.requests().size(); index++) {
             if (query.requests().get(index).feed()) {
                 checkFields(query.plan().tableOfRequest(index), query.requests().get(index), past, present);
@@ -87,7 +93,7 @@ final class PastRules {
         for (Column column : then.columns()) {
             if (request.uses(column.id())
                     && !DroppedFields.isMarked(column)
-                    && mayHaveFields(column, past.database())
+                    && mayHaveFields(SqlType.of(column.type()), past.database())
                     && present.tables().stream()
                             .filter(now -> now.id() == then.id())
                             .flatMap(now -> now.columns().stream())
@@ -101,12 +107,20 @@ final class PastRules {
         }
     }
 
-    private static boolean mayHaveFields(Column column, Attributes database) {
-        return SqlType.of(column.type()).scalar().identity() instanceof UserType type
-                && !type.isEnum()
-                && SourceType.of(database, type)
-                        .filter(described -> "b".equals(described.catalog().get("typtype")))
-                        .isEmpty();
+    private static boolean mayHaveFields(SqlType held, Attributes database) {
+        if (!(held.scalar().identity() instanceof UserType type) || type.isEnum()) {
+            return false;
+        }
+        Optional<SourceType> described = SourceType.of(database, type);
+        return described
+                .flatMap(SourceType::bounds)
+                .or(() -> SourceDomain.find(database, type.schema(), type.typeName())
+                        .filter(domain -> domain.obstacle().isEmpty())
+                        .map(SourceDomain::base))
+                .map(inner -> mayHaveFields(SqlType.parse(inner), database))
+                .orElseGet(() -> described
+                        .filter(it -> "b".equals(it.catalog().get("typtype")))
+                        .isEmpty());
     }
 
     /** Like a policy, what lends rows may decide only by the row itself. */

@@ -399,6 +399,9 @@ final class QueryRunner implements AutoCloseable {
                         authorize(plan),
                         snapshot,
                         shared.mirror().latest(Database.LIVE).orElseThrow());
+            } else if (snapshot != null && reads.readsApplied() && bound.readsFeed()) {
+                PastRules.checkFields(
+                        bound, snapshot, shared.mirror().latest(Database.LIVE).orElseThrow());
             }
             if (snapshot != null) {
                 requireStillMirrored(bound, snapshot);

@@ -116,6 +116,10 @@ final class SessionReads {
         return wishes().whenCutOff;
     }
 
+    boolean readsApplied() {
+        return database == Database.APPLIED;
+    }
+
     boolean readsPast() {
         return wishes().asOf.isPresent();
     }

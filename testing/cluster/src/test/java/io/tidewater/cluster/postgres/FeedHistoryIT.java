@@ -127,6 +127,25 @@ class FeedHistoryIT {
     }
 
     @Test
+    void thePastOfATypeWithoutFieldsIsServed() throws SQLException {
+        change("""
+                CREATE DOMAIN mail AS text; CREATE TYPE stretch AS RANGE (subtype = float8);
+                CREATE TABLE contacts (id int PRIMARY KEY, mails mail[], s stretch); INSERT INTO contacts VALUES (1, '{a}', '[1,2)')""");
+        try (Connection live = cluster.mirror("live")) {
+            Eventually.until(
+                    "capture has described the types",
+                    () -> isReadable(
+                            live,
+                            "(SELECT FROM pg_range WHERE rngtypid = 'stretch'::regtype HAVING 1 / count(*) = length('a'::mail)) described"));
+            long earlier = position();
+            change("ALTER TABLE contacts DROP mails, DROP s");
+            update(live, "SET tidewater.as_of = " + earlier);
+
+            assertThat(rows(live, "SELECT mails, s FROM \"contacts$changes\"")).containsOnly("{a}|[1,2)");
+        }
+    }
+
+    @Test
     void aDeleteByAKeyThatIsGoneFails() throws SQLException {
         change("CREATE TABLE loose (id int)", "INSERT INTO loose VALUES (1), (2)", "DELETE FROM loose WHERE id = 1");
         long last = position();

@@ -115,10 +115,11 @@ CREATE FUNCTION open_report() RETURNS refcursor LANGUAGE plpgsql AS $$ DECLARE c
 CREATE DOMAIN weight AS int CHECK (VALUE > 0); CREATE TABLE parcels (kg weight); CREATE FUNCTION is_weight(n int) RETURNS bool LANGUAGE plpgsql AS $$ DECLARE v parcels.kg%TYPE; BEGIN v = n; RETURN true; EXCEPTION WHEN check_violation THEN RETURN false; END $$;
 CREATE FUNCTION as_weight(n int) RETURNS int LANGUAGE plpgsql AS $$ DECLARE v parcels.kg%TYPE = n; BEGIN RETURN v; END $$;
 CREATE FUNCTION as_parcel(n int) RETURNS int LANGUAGE plpgsql AS $$ DECLARE r parcels%ROWTYPE; BEGIN r.kg := n; RETURN r.kg; END $$;
+CREATE FUNCTION unread_before_or(admin bool) RETURNS bigint STABLE LANGUAGE plpgsql AS $$ BEGIN RETURN (SELECT count(*) FROM low_tides WHERE id = current_setting('app.rate', true)::int OR admin); EXCEPTION WHEN OTHERS THEN RETURN -1; END $$;
 CREATE DOMAIN surname AS text COLLATE "en-x-icu"; CREATE FUNCTION surnames() RETURNS SETOF surname LANGUAGE sql STABLE AS $$ SELECT unnest('{ann,Bob}'::text[]) $$;
 CREATE SCHEMA backroom; CREATE FUNCTION backroom.next(n int) RETURNS int RETURN n + 1; CREATE FUNCTION next_of(n int) RETURNS int RETURN backroom.next(n);
 CREATE FUNCTION after_one() RETURNS int LANGUAGE plpgsql AS $$ BEGIN RETURN next_of(1); END $$;
-CREATE FUNCTION unread_in_where() RETURNS bigint LANGUAGE plpgsql STABLE AS $$ BEGIN RETURN (SELECT count(*) FROM crates WHERE coalesce(kg, current_setting('app.rate', true)::int) = 2); EXCEPTION WHEN OTHERS THEN RETURN -1; END $$;
+CREATE TABLE crates AS SELECT 2 AS kg; CREATE FUNCTION unread_in_where() RETURNS bigint LANGUAGE plpgsql STABLE AS $$ BEGIN RETURN (SELECT count(*) FROM crates WHERE coalesce(kg, current_setting('app.rate', true)::int) = 2); EXCEPTION WHEN OTHERS THEN RETURN -1; END $$;
 CREATE FUNCTION unread_in_order() RETURNS bigint LANGUAGE plpgsql STABLE AS $$ BEGIN RETURN (SELECT kg FROM crates WHERE kg > 5 ORDER BY kg + current_setting('app.rate', true)::int); EXCEPTION WHEN OTHERS THEN RETURN -1; END $$;
 CREATE FUNCTION unread_in_filter() RETURNS bigint LANGUAGE plpgsql STABLE AS $$ BEGIN RETURN (SELECT count(*) FILTER (WHERE kg = current_setting('app.rate', true)::int) FROM crates WHERE kg > 5); EXCEPTION WHEN OTHERS THEN RETURN -1; END $$;
 CREATE FUNCTION unread_after_and() RETURNS bigint LANGUAGE plpgsql STABLE AS $$ BEGIN RETURN (SELECT count(*) FROM crates WHERE kg > 5 AND kg + current_setting('app.rate', true)::int = 2); EXCEPTION WHEN OTHERS THEN RETURN -1; END $$;

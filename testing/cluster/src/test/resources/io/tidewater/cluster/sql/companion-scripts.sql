@@ -83,3 +83,4 @@ SET search_path = public, ext ;; SELECT round(earth_distance(ll_to_earth(id, 0),
 SET app.x = 7 ;; SELECT told('app.x'), told('app.y')
 PREPARE optional(text) AS SELECT count(*) FROM customers WHERE $1 = '' OR id = $1::positive ;; EXECUTE optional('') ;; EXECUTE optional('1') ;; EXECUTE optional('0') ;; SELECT count(*) FROM customers WHERE name ~ '^[0-9]+$' AND name::positive > 5
 SET app.rate = '' ;; SELECT unread_in_where(), unread_in_order(), unread_in_filter() ;; SET app.rate = 'all' ;; SELECT unread_in_where(), unread_in_order(), unread_in_filter()
+SET app.rate = '' ;; SELECT unread_before_or(true), unread_before_or(false)
