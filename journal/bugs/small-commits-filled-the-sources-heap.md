@@ -9,10 +9,11 @@
 **Fix.** The log may have one entry for each 512 bytes of heap. Everything that keeps log respects that:
 
 - A snapshot is due after an eighth of that many entries, and `Retention` remembers a point every 4,096.
+- A segment of the log has at most a 128th of the heap. The first try left it at 16 MB, and three nodes with 128 MB still ran out, since only whole segments are purged.
 - A leader holds no more for a follower that is catching up.
 - If capture or an open transaction holds that many, commits are slowed and refused, or the transaction is rolled back, as at `source.max_backlog`.
 
-**Test.** `SnapshotsTest` and `ThrottleTest.theNumberOfEntriesIsBoundedLikeTheirBytes`. The end of a leader's hold has no test.
+**Test.** `SnapshotsTest` and `ThrottleTest.theNumberOfEntriesIsBoundedLikeTheirBytes`. The end of a leader's hold and the size of segments have no test.
 
 **Cost.** Small heaps take snapshots more often. With 1 GB of heap, an outage of the store stops writes after two million entries, where the heap would have lasted for about four.
 

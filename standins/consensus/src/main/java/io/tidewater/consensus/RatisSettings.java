@@ -23,7 +23,9 @@ import org.apache.ratis.util.TimeDuration;
 final class RatisSettings {
     private static final TimeDuration NEVER = TimeDuration.valueOf(3650, DAYS);
     private static final int FRAMING_BYTES = 4 << 10;
-    private static final long MAX_SEGMENT_BYTES = 16 << 20;
+    /** Only whole segments are purged, and tiny entries take several times their size in heap. */
+    private static final long MAX_SEGMENT_BYTES =
+            Math.min(16 << 20, Runtime.getRuntime().maxMemory() / 128);
 
     private RatisSettings() {}
 
