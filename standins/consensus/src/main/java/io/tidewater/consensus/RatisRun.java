@@ -229,13 +229,14 @@ final class RatisRun implements Admission.Local, AutoCloseable {
 
     /**
      * Takes a snapshot when one is due, and purges up to the one before it, so that a short absence needs no snapshot.
-     * Without room it keeps no such spare, since no writes may come to bring the next snapshot about.
+     * Without room on its disk or in its heap it keeps no such spare, since no writes may come to bring the next snapshot about.
      * Both wait {@linkplain LogHold a while} for a follower that is catching up, which needs the files and the entries.
      */
     void compactLog() throws IOException {
         RaftLog log = division().getRaftLog();
+        boolean fillsHeap = log.getNextIndex() - log.getStartIndex() >= GroupConfig.MAX_LOG_ENTRIES;
         if (division().getInfo().isLeader()
-                && log.getNextIndex() - log.getStartIndex() < GroupConfig.MAX_LOG_ENTRIES
+                && !fillsHeap
                 && followers.values().stream().anyMatch(this::isCatchingUp)
                 && hold.lasts(snapshots.appliedBytes(), snapshots.latestBytes(), room())) {
             return;
@@ -246,7 +247,7 @@ final class RatisRun implements Admission.Local, AutoCloseable {
             previousLabel = latestLabel;
             latestLabel = latest.getIndex();
         }
-        if (hold.isOutOfRoom() || !machine.hasRoom()) {
+        if (fillsHeap || hold.isOutOfRoom() || !machine.hasRoom()) {
             previousLabel = latestLabel;
         }
         // Ratis deletes files on the thread that syncs entries, so a large purge would hold up commits.
