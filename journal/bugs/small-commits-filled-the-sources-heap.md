@@ -16,6 +16,8 @@
 
 **Test.** `SnapshotsTest` and `ThrottleTest.theNumberOfEntriesIsBoundedLikeTheirBytes`. The end of a leader's hold and the size of segments have no test.
 
+Three nodes with 128 MB each then took 651,000 small commits, with 8 MB of log at most.
+
 **Cost.** Small heaps take snapshots more often. With 1 GB of heap, an outage of the store stops writes after two million entries, where the heap would have lasted for about four.
 
 **What stays.** The leader goes by its own heap, so give all nodes the same.
