@@ -400,6 +400,24 @@ class FeedTest extends OnEachVersion {
                 .isEqualTo(2);
     }
 
+    /** Capture is away, so that the copy cannot end before the update. */
+    @Test
+    void aReaderIsToldOfTheFormerTablesEntriesThoughItsNamesakeBeganLate() throws IOException {
+        rig.sql("CREATE TABLE t (id int PRIMARY KEY)");
+        rig.start();
+        rig.settled();
+        rig.sql("INSERT INTO t VALUES (9)");
+        rig.settled();
+        rig.stopCapture();
+
+        rig.sql("CREATE TABLE next AS SELECT 1 AS id");
+        rig.sql("UPDATE next SET id = 2");
+        rig.sql("DROP TABLE t; ALTER TABLE next RENAME TO t");
+        rig.startCapture();
+
+        assertMissed(rig.assertMirrored(), "t", 0);
+    }
+
     /** The table joins with a row, so its copy starts after the commit. */
     @Test
     @KnownBug(value = "Changes are dropped until a table's first copy starts", failsWith = "the row that came and went")

@@ -134,7 +134,8 @@ final class FeedBounds {
             if (!e.state().code().startsWith("21") && !e.state().code().startsWith("22")) {
                 throw e;
             } else if (isNeeded) {
-                throw LowerBounds.unchecked().withDetail(e.getMessage());
+                // Its text may show a row that the user cannot see.
+                throw LowerBounds.unchecked();
             }
             return Optional.empty();
         }

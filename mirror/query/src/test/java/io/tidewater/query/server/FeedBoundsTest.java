@@ -2,6 +2,7 @@ package io.tidewater.query.server;
 
 import static io.tidewater.query.server.TestServer.rows;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
@@ -138,6 +139,14 @@ class FeedBoundsTest {
                 + rest.replace("OWN", "SELECT * FROM keen_readers WHERE last = id");
 
         assertThat(outcome(query, List.of())).isEqualTo(KEPT);
+    }
+
+    @Test
+    void aRefusalShowsNoValueOfARowThatTheQueryPassesOver() {
+        assertThatThrownBy(() -> rows(live, """
+                SELECT id FROM "lapsed$changes" WHERE _position > (SELECT name::bigint FROM readers WHERE name = id::text)"""))
+                .hasMessageContaining("cannot be computed first")
+                .hasMessageNotContaining("invalid input");
     }
 
     @Test
