@@ -181,3 +181,18 @@ The portal cost a little more with the fixes in every pair: 1.0 to 3.4 ms in the
 **The insert missed its target of 10 s in all three runs with the fixes,** and in one of 0.5.0.
 
 Not measured: `bench giant` to its end, `bench endurance`, a node cut off, the portal at 20M rows or above 4,000 queries a second, and commits after `ec395cdf`.
+
+## Five panels, at `b112a699`
+
+The same `tidewater bench` command, three runs of each in turn. This commit also bounds the built-in source's log by its entries, and verifies snapshots.
+
+| figure | 0.5.0 | with the fixes |
+|---|---|---|
+| Commits a second | 25,205, 24,999, 24,996 | 25,022, 24,987, 25,027 |
+| Commit p99, ms | 579, 61.3, 43.9 | 58.4, 43.8, 38.3 |
+| Dashboard p99, ms | 22.7, 9.6, 9.9 | 9.3, 9.8, 8.4 |
+| Staleness p99, s | 1.51, 1.44, 1.43 | 1.44, 1.44, 1.44 |
+| Cores for the source | 6.8, 6.1, 5.9 | 6.2, 6.2, 5.9 |
+| Every gate passed | no, yes, yes | yes, yes, yes |
+
+All 3,600 checked answers were right. A minute is too short to reach the new bound, and no snapshot was sent, so their costs were not measured. Nor were those of feeds' bounds or the portal at this commit.

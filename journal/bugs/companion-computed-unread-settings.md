@@ -16,6 +16,6 @@
 
 **Later arguments and clauses.** A new tester (a model) showed that any call after a `WHERE` passed for a plain condition. So `WHERE coalesce(org, current_setting('app.org', true)::int) = 1` took its handler on a pooled connection, and so did such a call in `ORDER BY` or `FILTER`. Those are no longer constants beneath a handler, and so narrow no scan there. The line of `companion-scripts.sql` on `unread_in_where` shows it.
 
-**Before an `OR`.** The next tester (a model) showed the same for `org = current_setting(…)::int OR admin`, which PostgreSQL folds away. No call before an `OR` of its statement is a constant beneath a handler. `… AND NOT admin` still takes the handler: without any exception, no setting would narrow a scan in such a function.
+**Before an `OR`.** The next tester (a model) showed the same for `org = current_setting(…)::int OR admin`, which PostgreSQL folds away. No call before such an `OR` is a constant beneath a handler. The first try counted any later `OR`, so that `org = … AND (v = 1 OR v = 2)` read all tenants' rows, as a further tester (a model) showed. `… AND NOT admin` still takes the handler: without any exception, no setting would narrow a scan in such a function.
 
 **Left.** Beneath a handler, a condition that computes with a setting and a column still fails though no row reaches it: `CompanionIT.aSettingThatNoRowReachesIsNotCast` is marked as expected to fail. Outside any handler, a value that its cast refuses, or an empty one under `missing_ok`, still fails in a branch that no row takes.

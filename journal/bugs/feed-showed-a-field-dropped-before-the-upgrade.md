@@ -24,4 +24,4 @@
 
 **Tests.** `DroppedFieldsTest` and `FeedHistoryIT.thePastOfAnEarlierReleaseShowsNoFieldThatMayHaveBeenDropped` stand in for 0.5.0 by taking the mark out of the description. All four cases were also run on clusters upgraded from the real 0.5.0.
 
-**What a tester (a model) found in that fix.** `applied` still showed the field while apply was behind the upgrade, since it has the descriptions of its own position. It now gets the check of `as_of`; only the tester's script shows that, on a real upgrade. And that check took an array of a domain, or a range, for a type with fields: `FeedHistoryIT.thePastOfATypeWithoutFieldsIsServed`. A multirange still counts as one.
+**What a tester (a model) found in that fix.** `applied` still showed the field while apply was behind the upgrade, since it has the descriptions of its own position. It now gets the check of `as_of`; only the tester's script shows that, on a real upgrade. And that check took an array of a domain, or a range, for a type with fields: `FeedHistoryIT.thePastOfATypeWithoutFieldsIsServed`. The first mend left out domains that the mirror cannot cast to, as the next tester (a model) showed. A multirange still counts as one.

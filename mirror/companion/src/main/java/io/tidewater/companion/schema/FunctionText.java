@@ -101,10 +101,7 @@ record FunctionText(SqlText text, boolean procedural) {
         if (!text.isKeyword(call, "current_setting")
                 || !text.isCall(call)
                 || !text.qualifier(call).orElse("pg_catalog").equals("pg_catalog")
-                || text.words()
-                        .filter(index -> index > call)
-                        .takeWhile(index -> !text.at(index - 1).isSymbol(";"))
-                        .anyMatch(index -> text.isKeyword(index, "or"))) {
+                || precedesOr(call)) {
             return false;
         }
         int depth = 0;
@@ -119,6 +116,21 @@ record FunctionText(SqlText text, boolean procedural) {
                     || text.isKeyword(
                             index, "select", "case", "or", "then", "loop", "by", "having", "limit", "offset")) {
                 return false;
+            }
+        }
+        return false;
+    }
+
+    /** One in parentheses that open later has no say in whether the call is read. */
+    private boolean precedesOr(int call) {
+        int depth = 0;
+        for (int index = call; index < text.tokens().size() && !text.at(index).isSymbol(";"); index++) {
+            if (text.at(index).isSymbol("(")) {
+                depth++;
+            } else if (text.at(index).isSymbol(")")) {
+                depth = Math.max(0, depth - 1);
+            } else if (depth == 0 && text.isKeyword(index, "or")) {
+                return true;
             }
         }
         return false;

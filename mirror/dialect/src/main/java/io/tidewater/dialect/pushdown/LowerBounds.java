@@ -9,6 +9,7 @@ import io.tidewater.base.Work;
 import io.tidewater.dialect.Relation;
 import io.tidewater.dialect.plan.Aggregate;
 import io.tidewater.dialect.plan.AggregateFunction;
+import io.tidewater.dialect.plan.Barrier;
 import io.tidewater.dialect.plan.Call;
 import io.tidewater.dialect.plan.Comparison;
 import io.tidewater.dialect.plan.Core;
@@ -623,6 +624,7 @@ public final class LowerBounds {
         Optional<Plan> source = read.isEmpty() ? Optional.of(Plan.Values.ONE_ROW) : innermostWith(read);
         if (source.isEmpty()
                 || readsChosen(source.get())
+                || isHidden(source.get())
                 || readsChosen(Plan.Select.of(Plan.Values.ONE_ROW, List.of(value), List.of()))) {
             return Optional.empty();
         }
@@ -639,6 +641,11 @@ public final class LowerBounds {
         }
         Plan.Arrangement first = firstBy(SortKey.ascending(whole));
         return Optional.of(new Plan.Select(all.commonTables(), all.from(), all.where(), all.outputs(), first));
+    }
+
+    /** By a barrier whose conditions cannot run without the entries. Nothing may be computed from all such rows. */
+    private boolean isHidden(Plan rows) {
+        return steps.stream().anyMatch(step -> Barrier.is(step) && step.isCorrelated() && takesRowsOf(step, rows));
     }
 
     /** The rows that pass the filters, and the nulls that an outer join may give in their place, since those can make a value too. */

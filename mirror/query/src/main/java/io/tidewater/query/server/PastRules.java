@@ -115,7 +115,6 @@ final class PastRules {
         return described
                 .flatMap(SourceType::bounds)
                 .or(() -> SourceDomain.find(database, type.schema(), type.typeName())
-                        .filter(domain -> domain.obstacle().isEmpty())
                         .map(SourceDomain::base))
                 .map(inner -> mayHaveFields(SqlType.parse(inner), database))
                 .orElseGet(() -> described

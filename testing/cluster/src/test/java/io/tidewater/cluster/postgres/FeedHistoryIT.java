@@ -129,8 +129,8 @@ class FeedHistoryIT {
     @Test
     void thePastOfATypeWithoutFieldsIsServed() throws SQLException {
         change("""
-                CREATE DOMAIN mail AS text; CREATE TYPE stretch AS RANGE (subtype = float8);
-                CREATE TABLE contacts (id int PRIMARY KEY, mails mail[], s stretch); INSERT INTO contacts VALUES (1, '{a}', '[1,2)')""");
+                CREATE DOMAIN mail AS text; CREATE DOMAIN code AS text COLLATE "C"; CREATE TYPE stretch AS RANGE (subtype = float8);
+                CREATE TABLE contacts (id int PRIMARY KEY, mails mail[], s stretch, codes code[]); INSERT INTO contacts VALUES (1, '{a}', '[1,2)', '{b}')""");
         try (Connection live = cluster.mirror("live")) {
             Eventually.until(
                     "capture has described the types",
@@ -138,11 +138,30 @@ class FeedHistoryIT {
                             live,
                             "(SELECT FROM pg_range WHERE rngtypid = 'stretch'::regtype HAVING 1 / count(*) = length('a'::mail)) described"));
             long earlier = position();
-            change("ALTER TABLE contacts DROP mails, DROP s");
+            change("ALTER TABLE contacts DROP mails, DROP s, DROP codes");
             update(live, "SET tidewater.as_of = " + earlier);
 
-            assertThat(rows(live, "SELECT mails, s FROM \"contacts$changes\"")).containsOnly("{a}|[1,2)");
+            assertThat(rows(live, "SELECT mails, s, codes FROM \"contacts$changes\""))
+                    .containsOnly("{a}|[1,2)|{b}");
         }
+    }
+
+    @Test
+    void aBoundTellsNothingOfTheRowsThatAFunctionHides() throws SQLException {
+        change("CREATE TABLE zones (region text PRIMARY KEY)", "INSERT INTO zones VALUES ('a')", "DROP TABLE zones");
+        change("""
+                CREATE TABLE zones (region text PRIMARY KEY); CREATE TABLE states (key text PRIMARY KEY, last bigint);
+                INSERT INTO states VALUES ('a', 1e18), ('z', 0);
+                CREATE FUNCTION state_of(k text) RETURNS bigint STABLE SECURITY DEFINER LANGUAGE sql AS $$SELECT last FROM states WHERE key = k AND k = 'a'$$""");
+        String query = "SELECT count(*) FROM \"zones$changes\" WHERE _position > state_of(region)";
+        try (Connection live = cluster.mirror("live")) {
+            Eventually.until("capture has described the function", () -> isReadable(live, "state_of('a')"));
+        }
+        List<String> besideZero = read("live", query);
+
+        change("UPDATE states SET last = 1e18");
+
+        assertThat(read("live", query)).isEqualTo(besideZero).containsExactly("0A000");
     }
 
     @Test
