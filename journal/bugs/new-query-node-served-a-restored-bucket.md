@@ -16,4 +16,4 @@
 
 **Cost.** A start takes up to a second longer beside a hung peer. Commits and queries do no more work.
 
-**What stays.** If no query node that kept its folder is running, only capture can tell.
+**What stays.** If no query node that kept its folder is running, only capture can tell. A peer's applied position counts at once, so a node that is behind it, as after a pause, gives a needless `55000` for a moment. A further tester (a model) showed that.

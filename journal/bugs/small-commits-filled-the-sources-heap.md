@@ -10,7 +10,7 @@
 
 - A snapshot is due after an eighth of that many entries, and `Retention` remembers a point every 4,096.
 - A segment of the log has at most a 128th of the heap. The first try left it at 16 MB, and three nodes with 128 MB still ran out, since only whole segments are purged.
-- A log of that length keeps no spare before its last snapshot. A tester (a model) read in the code that a long transaction, tried again after its rollback, would otherwise double it.
+- A log of that length keeps no spare before its last snapshot. A tester (a model) showed that a long transaction, tried again after its rollback, otherwise doubled it and ended the node. Only that tester's script covers this.
 - A leader holds no more for a follower that is catching up.
 - If capture or an open transaction holds that many, commits are slowed and refused, or the transaction is rolled back, as at `source.max_backlog`.
 
