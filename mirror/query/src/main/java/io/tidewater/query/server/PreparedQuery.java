@@ -149,8 +149,8 @@ final class PreparedQuery {
     }
 
     /** Also as its text was last read. */
-    boolean readsOnlyCatalog() {
-        return reading.translated().plan().readsOnlyCatalog();
+    boolean looksUpTypes() {
+        return reading.translated().plan().looksUpTypes();
     }
 
     /** As of its last run. The protocol layer refuses a result that differs from what the client was told. */

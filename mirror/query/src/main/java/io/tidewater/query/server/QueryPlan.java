@@ -55,7 +55,6 @@ final class QueryPlan {
             "tidewater_view_ids",
             "tidewater_view_queries");
 
-    private static final Set<String> CATALOGS = Set.of("pg_catalog", "information_schema");
     private static final Set<String> TELLING_POSITION = Set.of("tidewater_position", "tidewater_commit_time");
 
     private static final long BRIEF_NANOS = Duration.ofMillis(250).toNanos();
@@ -79,7 +78,7 @@ final class QueryPlan {
     private final Supplier<StatementForm> form;
     private final Supplier<List<String>> settingsRead = Suppliers.memoize(this::findSettings);
     private final Supplier<Boolean> acts = Suppliers.memoize(this::findActs);
-    private final Supplier<Boolean> readsOnlyCatalog = Suppliers.memoize(this::findOnlyCatalog);
+    private final Supplier<Boolean> looksUpTypes = Suppliers.memoize(this::findLookupOfTypes);
     private volatile @Nullable Rights accepted;
     private volatile Optional<String> partForDuckDb = Optional.empty();
     private volatile boolean brief;
@@ -264,14 +263,14 @@ final class QueryPlan {
     }
 
     /** As the queries do that drivers send of their own accord, to learn of a result's types and columns. */
-    boolean readsOnlyCatalog() {
-        return readsOnlyCatalog.get();
+    boolean looksUpTypes() {
+        return looksUpTypes.get();
     }
 
-    private boolean findOnlyCatalog() {
+    private boolean findLookupOfTypes() {
         return mirrored.isEmpty()
-                && !translation.scans().isEmpty()
-                && systemTables().map(Relation.Table::schema).allMatch(CATALOGS::contains)
+                && translation.guarded().stream().map(Relation::name).anyMatch("pg_type"::equals)
+                && translation.guarded().stream().map(Relation::schema).allMatch("pg_catalog"::equals)
                 && hostedCalls().map(Expr.Hosted::function).noneMatch(TELLING_POSITION::contains);
     }
 

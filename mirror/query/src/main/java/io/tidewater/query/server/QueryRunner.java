@@ -280,7 +280,7 @@ final class QueryRunner implements AutoCloseable {
     }
 
     void announce(PreparedQuery query, QueryRows.Origin origin) {
-        if (origin.snapshot() != null && !query.readsOnlyCatalog()) {
+        if (origin.snapshot() != null && !query.looksUpTypes()) {
             reads.reportAgain(origin.snapshot().position().value());
         }
     }

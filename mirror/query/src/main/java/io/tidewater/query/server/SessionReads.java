@@ -250,12 +250,12 @@ final class SessionReads {
     }
 
     /**
-     * A driver may ask the catalog between a result and the application's look at that result's position, so such a query
+     * A driver may look a type up between a result and the application's look at that result's position, so such a query
      * leaves the reported position as it is.
      */
     <T> T onBehalfOf(PreparedQuery query, Supplier<T> work) {
         boolean before = reports;
-        reports &= !query.readsOnlyCatalog();
+        reports &= !query.looksUpTypes();
         try {
             return work.get();
         } finally {

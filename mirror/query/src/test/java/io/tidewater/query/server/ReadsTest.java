@@ -107,12 +107,14 @@ class ReadsTest {
     @ParameterizedTest
     @ValueSource(
             strings = {
-                "SELECT count(*) FROM pg_class, numbers",
-                "SELECT count(*) FROM tidewater.tables",
-                "SELECT max(tidewater_position()) FROM pg_class",
+                "SELECT count(*) FROM pg_type, numbers",
+                "SELECT count(*) FROM pg_type, tidewater.tables",
+                "SELECT count(*) FROM pg_class JOIN pg_attribute ON attrelid = oid",
+                "SELECT column_name, data_type FROM information_schema.columns",
+                "SELECT max(tidewater_position()) FROM pg_type",
                 "SELECT count(*) FROM pg_class WHERE EXISTS (SELECT FROM pg_type WHERE tidewater_commit_time() < now())"
             })
-    void aQueryOfMoreThanTheCatalogReportsItsPosition(String query) throws SQLException {
+    void anyOtherQueryReportsItsPosition(String query) throws SQLException {
         rows(live, COUNT);
         server.commitNumbers(20);
 
