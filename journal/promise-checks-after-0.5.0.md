@@ -223,3 +223,34 @@ An independent tester (a model) wrote 14 cases against the real releases, and al
 | Tables with and without a key that a large transaction had damaged under 0.5.0 | Just those were copied again, and came out right. |
 | A mirror whose ids clashed | The doubtful grants ended. |
 | Formats 1 to 4, with both sources | Every row was there, and the mirror went on. |
+
+## At `b3a2e98f`, with new recorders for tenants
+
+An independent tester (a model) ran two or three clusters at once on five cores, on seeds from 960101. No commit was lost, and about 52,000 tenants' answers were right. 24 promises were not checked, mostly those on scale, upgrades, overload and deployment.
+
+| seed | run | outcome |
+|---|---|---|
+| 960122 | Tenants under restores and old folders | **Failed:** [a new query node served a restored bucket](bugs/new-query-node-served-a-restored-bucket.md) (B6, D3). It has been fixed since. |
+| 960102 | The portal, beside two other clusters | **Failed** on 36 time-outs and closed connections, and one read 5.6 s after a `REVOKE` of a membership. Seed 960103 held with the cores to itself. |
+| 960101 | Built in: 33,878 commits, 10 faults | **Failed,** since a store node was killed from outside the run. 7,808 answers were right, and one planted fault was missed. |
+| 960123 | Tenants' sessions | **Failed** on four answers, probably since only one side prepared its statements. It held with none prepared. |
+| 960111 | Rights and the companion | The checker failed before its end. Seed 960112 held. |
+| 960104 to 960127 | Tenants, their types, stored shapes, large transactions, feeds, failovers, damage, bounds, lost objects of indexes and the probes | Held. |
+
+## The last check, at `f89a4608`
+
+The four groups ran at their default loads, on seeds from 970101, with eight cores each. A short build and some tests ran beside their last minutes. 43 runs held, among them upgrades from 0.5.0 with both sources, and six failed. No commit was lost or doubled, nothing leaked, and no answer differed from the source at its position.
+
+| failed run | what happened | verdict |
+|---|---|---|
+| Built in, 970101 | The checker failed: a query of `information_schema` had reported no position. | A fix had [gone too far](bugs/drivers-lookup-moved-the-position.md), and `d275b9ae` narrowed it. |
+| The portal, 970102 | A query node sent its clients away with no fault, and two reads failed. | D5 is broken, by the known issue. |
+| Overload | Four of a burst of 120 queries were refused, though it was worked off in 1.5 s. | That breaks the promise about bursts. It is open, and its cause was not looked for. |
+| Feeds, 970108 | The checker missed one of its own three planted faults. | It found nothing in the record, but this run proves less. |
+| Lost objects of an index | `XX001` | The probe can delete a table's file. One that spares those held, so D58 holds. |
+| A feed's reader who is past an old entry | `22000` | D37 and D39 are broken, by [a known bug](bugs/old-entry-stops-a-reader-that-is-past-it.md). |
+
+At `d275b9ae`, the last change to the product, only these ran again:
+
+- The built-in run, on the same seed. 22,167 answers were right for their positions, and one planted fault was missed. It **failed** on one time that was read [without commits that had stalled](bugs/stalled-commits-are-dated-before-a-read.md) (D15).
+- The 71 scripts for the bugs that were known in 0.5.0. All held.
