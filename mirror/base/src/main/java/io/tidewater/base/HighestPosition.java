@@ -77,6 +77,15 @@ public final class HighestPosition {
         raise(published).ifPresent(write -> environment.await(write, PATIENCE));
     }
 
+    /** For a node that closes, since a caller of {@link #note} that was interrupted leaves its write behind. */
+    public void awaitWrite() {
+        var _ = environment.await(lastWrite(), PATIENCE);
+    }
+
+    private synchronized CompletableFuture<Void> lastWrite() {
+        return writing;
+    }
+
     /** Returns the write that it has begun. */
     private synchronized Optional<CompletableFuture<Void>> raise(long published) {
         if (published <= value) {

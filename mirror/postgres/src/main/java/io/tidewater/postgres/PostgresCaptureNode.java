@@ -230,5 +230,6 @@ public final class PostgresCaptureNode implements Node {
         source.cancel();
         capture.close();
         source.close();
+        source.awaitLastNote();
     }
 }

@@ -555,6 +555,10 @@ final class PostgresSource implements ChangeSource, AutoCloseable {
         Optional.ofNullable(creatingSlot).ifPresent(SourceConnection::cancelAndClose);
     }
 
+    void awaitLastNote() {
+        highest.awaitWrite();
+    }
+
     @Override
     public void close() {
         try (var _ = lease;
