@@ -12,7 +12,7 @@ import java.util.OptionalLong;
  *
  * @param memoryBytes DuckDB's working memory, for both lanes together
  * @param quickTime the processor time after which a query moves to the heavy lane
- * @param spareThreads see {@link SpareThreads}
+ * @param spareThreads see {@code SpareThreads}
  * @param unsentBytes heap for results that their clients have yet to read
  * @param resultCacheBytes zero for no cache
  */
@@ -36,17 +36,17 @@ public record EngineLimits(
         return memoryBytes / 4;
     }
 
-    long heavyBytes() {
+    public long heavyBytes() {
         return memoryBytes - quickBytes();
     }
 
     /** For the quick queries that the node may not run itself. */
-    long workerQuickBytes() {
+    public long workerQuickBytes() {
         return quickBytes() / 2;
     }
 
     /** Room for the strings of the chunks in flight, which is at least a few of the largest values. */
-    long stringBytes() {
+    public long stringBytes() {
         return Math.max(memoryBytes / 8, 320L << 20);
     }
 
@@ -56,12 +56,12 @@ public record EngineLimits(
     }
 
     /** The same for the worker's lanes. */
-    long workerBytes() {
+    public long workerBytes() {
         return heavyBytes() + workerQuickBytes() + 2 * stringBytes();
     }
 
     /** For a worker that is sent only shares. It has folders of its own, and no threads for DuckDB. */
-    EngineLimits ofShareWorker() {
+    public EngineLimits ofShareWorker() {
         Path spill = spillDirectory.resolveSibling("shares").resolve(spillDirectory.getFileName());
         return new EngineLimits(quickQueries, quickTime, heavyQueries, heavyTime, 1, 0, memoryBytes, spill, 0, 0, 0);
     }

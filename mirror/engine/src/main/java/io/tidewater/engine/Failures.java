@@ -19,17 +19,17 @@ public final class Failures {
         return new PgException(state, String.valueOf(e.getMessage()), e);
     }
 
-    static PgException of(DuckException e) {
+    public static PgException of(DuckException e) {
         return e.isOutOfMemory() ? outOfRoom() : DuckDbSetup.error(e.getMessage());
     }
 
-    static PgException outOfRoom() {
+    public static PgException outOfRoom() {
         return new PgException(
                         SqlState.OUT_OF_MEMORY, "the query needs more memory and disk than this node gives queries")
                 .withHint("Narrow it, or raise the settings query.memory and query.spill.");
     }
 
-    static PgException outOfHeap() {
+    public static PgException outOfHeap() {
         return new PgException(
                         SqlState.OUT_OF_MEMORY,
                         "the statement needs more memory than this node has left for statements")
@@ -37,19 +37,19 @@ public final class Failures {
                         "Make its values smaller, try again when fewer such statements run, or raise the setting query.heap.");
     }
 
-    static PgException resultEnded() {
+    public static PgException resultEnded() {
         return new PgException(
                         SqlState.OUT_OF_MEMORY,
                         "this result was ended, because other queries needed the memory that it held")
                 .withHint("Read large results without long pauses, and close cursors that are no longer read.");
     }
 
-    static PgException workerEnded() {
+    public static PgException workerEnded() {
         return new PgException(SqlState.OUT_OF_MEMORY, "the process that computed the query has ended")
                 .withDetail("It ran out of memory, failed or was killed. The query node's log may say which.");
     }
 
-    static PgException overloaded() {
+    public static PgException overloaded() {
         return new PgException(
                         SqlState.INSUFFICIENT_RESOURCES, "this query node is overloaded, and has refused the query")
                 .withHint(
@@ -63,20 +63,20 @@ public final class Failures {
                 .withHint("Try again shortly, raise statement_timeout, or add query nodes.");
     }
 
-    static PgException tooManyOpenResults() {
+    public static PgException tooManyOpenResults() {
         return new PgException(SqlState.INSUFFICIENT_RESOURCES, "too many large results are waiting for their clients")
                 .withHint("Close cursors that are no longer read.");
     }
 
-    static PgException tooLarge(String what, long limit) {
+    public static PgException tooLarge(String what, long limit) {
         return new PgException(SqlState.PROGRAM_LIMIT_EXCEEDED, "%s is larger than %d MB".formatted(what, limit >> 20));
     }
 
-    static PgException nestedTooDeeply() {
+    public static PgException nestedTooDeeply() {
         return new PgException(SqlState.STATEMENT_TOO_COMPLEX, "a value is nested too deeply");
     }
 
-    static PgException shuttingDown() {
+    public static PgException shuttingDown() {
         return new PgException(SqlState.ADMIN_SHUTDOWN, "the query node is shutting down");
     }
 }

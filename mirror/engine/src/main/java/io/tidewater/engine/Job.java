@@ -2,6 +2,7 @@ package io.tidewater.engine;
 
 import io.tidewater.dialect.Translation;
 import io.tidewater.engine.duckdb.DuckQuery;
+import io.tidewater.engine.lane.ScanSource;
 import io.tidewater.scan.Scan;
 import io.tidewater.scan.cache.BoundedCache.Weighed;
 import java.util.List;

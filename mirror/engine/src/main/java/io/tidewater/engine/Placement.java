@@ -1,5 +1,7 @@
 package io.tidewater.engine;
 
+import io.tidewater.engine.lane.StringCaps;
+
 /** Where DuckDB starts a query. One that outgrows a quick lane moves to the heavy one. */
 public enum Placement {
     /** Its input is small, and its text bounds its strings: see {@link StringCaps}. */

@@ -6,8 +6,27 @@ import io.tidewater.base.MemoryAccount;
 import io.tidewater.base.Metrics;
 import io.tidewater.base.Work;
 import io.tidewater.dialect.plan.Slot;
-import io.tidewater.engine.RunningQuery.Stage;
-import io.tidewater.engine.WorkerProtocol.Order;
+import io.tidewater.engine.admission.Admission;
+import io.tidewater.engine.admission.HeavyPace;
+import io.tidewater.engine.admission.MemoryGuard;
+import io.tidewater.engine.admission.RunningQuery;
+import io.tidewater.engine.admission.RunningQuery.Stage;
+import io.tidewater.engine.lane.Lane;
+import io.tidewater.engine.lane.LaneRun;
+import io.tidewater.engine.lane.ScanSource;
+import io.tidewater.engine.lane.StringCap;
+import io.tidewater.engine.lane.StringCaps;
+import io.tidewater.engine.result.Answer;
+import io.tidewater.engine.result.HeldRows;
+import io.tidewater.engine.result.JavaAnswer;
+import io.tidewater.engine.result.Outcome;
+import io.tidewater.engine.result.ResultCache;
+import io.tidewater.engine.result.StreamedRows;
+import io.tidewater.engine.result.UnsentResults;
+import io.tidewater.engine.worker.Link;
+import io.tidewater.engine.worker.Worker;
+import io.tidewater.engine.worker.WorkerProtocol.Order;
+import io.tidewater.engine.worker.Workers;
 import io.tidewater.executor.operator.CompiledQuery;
 import io.tidewater.scan.Cancellation;
 import io.tidewater.scan.Scan;
@@ -191,7 +210,7 @@ public final class QueryEngine implements AutoCloseable {
         return admission.isHeavyLaneIdle();
     }
 
-    /** From now on, an {@link Overload} lets no query wait for longer. Heavy ones wait as before. */
+    /** From now on, an {@code Overload} lets no query wait for longer. Heavy ones wait as before. */
     public void refuseOverload(Duration longestWait) {
         var system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
         admission.refuseOverload(

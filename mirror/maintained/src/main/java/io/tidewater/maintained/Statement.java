@@ -8,7 +8,7 @@ import io.tidewater.dialect.plan.Evaluator;
 import io.tidewater.dialect.shape.NoShapeException;
 import io.tidewater.dialect.shape.Shape;
 import io.tidewater.dialect.value.Footprint;
-import io.tidewater.engine.RunningQuery;
+import io.tidewater.engine.admission.RunningQuery;
 import io.tidewater.executor.operator.CompiledQuery;
 import io.tidewater.follow.Database;
 import io.tidewater.pgsql.PgException;

@@ -3,7 +3,7 @@ package io.tidewater.companion.schema;
 import static io.tidewater.pgsql.lexer.Quoting.identifier;
 import static java.util.stream.Collectors.joining;
 
-import io.tidewater.dialect.analysis.Sequence;
+import io.tidewater.dialect.analysis.scope.Sequence;
 import io.tidewater.dialect.type.Kind;
 import io.tidewater.dialect.type.SqlType;
 import io.tidewater.pgsql.lexer.Token;

@@ -1,5 +1,7 @@
 package io.tidewater.dialect.analysis;
 
+import io.tidewater.dialect.analysis.scope.FromNamespace;
+import io.tidewater.dialect.analysis.scope.Input;
 import io.tidewater.dialect.function.Comparisons;
 import io.tidewater.dialect.function.Decimals;
 import io.tidewater.dialect.function.Functions;
@@ -25,7 +27,7 @@ import java.util.Optional;
 import java.util.Set;
 
 /** Groups rows, and rewrites expressions over those rows into expressions over the groups. */
-final class Aggregation {
+public final class Aggregation {
     private final Functions functions;
     private final Input from;
     private final Set<Slot> inputs;
@@ -40,7 +42,7 @@ final class Aggregation {
     /** The key of each expression that the query groups by. */
     private final Map<Expr, Slot> grouped = new HashMap<>();
 
-    Aggregation(Functions functions, Input from, List<List<Expr>> groupingSets) {
+    public Aggregation(Functions functions, Input from, List<List<Expr>> groupingSets) {
         this.functions = functions;
         this.from = from;
         this.inputs = Set.copyOf(from.plan().slots());
@@ -49,17 +51,17 @@ final class Aggregation {
                 set -> sets.add(set.stream().map(this::key).distinct().toList()));
     }
 
-    static boolean isNeededBy(Expr value) {
+    public static boolean isNeededBy(Expr value) {
         return value.contains(part -> part instanceof Aggregate aggregate && !aggregate.isWindowed());
     }
 
     /** The plan, once every expression has been rewritten. */
-    Plan.Grouping plan(List<Expr> where) {
+    public Plan.Grouping plan(List<Expr> where) {
         return new Plan.Grouping(
                 from.plan(), where, List.copyOf(keys.values()), List.copyOf(sets), List.copyOf(aggregates.values()));
     }
 
-    Expr rewrite(Expr value) {
+    public Expr rewrite(Expr value) {
         if (value.isKnownEarly()) {
             return value;
         } else if (shared.containsKey(value)) {

@@ -10,6 +10,17 @@ import io.tidewater.dialect.Conventions;
 import io.tidewater.dialect.Relation;
 import io.tidewater.dialect.ResultColumn;
 import io.tidewater.dialect.RowSignal;
+import io.tidewater.dialect.analysis.expression.ExpressionAnalyzer;
+import io.tidewater.dialect.analysis.expression.TypeQuestions;
+import io.tidewater.dialect.analysis.inline.DeclaredTypes;
+import io.tidewater.dialect.analysis.inline.FunctionBodies;
+import io.tidewater.dialect.analysis.inline.FunctionInliner;
+import io.tidewater.dialect.analysis.inline.Invocation;
+import io.tidewater.dialect.analysis.policy.PolicyAnalyzer;
+import io.tidewater.dialect.analysis.scope.Input;
+import io.tidewater.dialect.analysis.scope.NamedValue;
+import io.tidewater.dialect.analysis.scope.Rows;
+import io.tidewater.dialect.analysis.scope.Scope;
 import io.tidewater.dialect.function.Functions;
 import io.tidewater.dialect.function.LiteralOperands;
 import io.tidewater.dialect.function.ParameterTypes;
@@ -60,36 +71,36 @@ public final class Analysis {
             List<Relation.Mention> mentions,
             Optional<RowSignal> signal) {}
 
-    final Conventions conventions;
+    public final Conventions conventions;
 
     /** That of the part which is being analyzed. */
-    Catalog catalog;
+    public Catalog catalog;
 
-    final ParameterTypes parameters;
-    final LiteralOperands literals;
-    final Functions functions;
-    final QueryAnalyzer queries = new QueryAnalyzer(this);
-    final ViewAnalyzer views = new ViewAnalyzer(this);
+    public final ParameterTypes parameters;
+    public final LiteralOperands literals;
+    public final Functions functions;
+    public final QueryAnalyzer queries = new QueryAnalyzer(this);
+    public final ViewAnalyzer views = new ViewAnalyzer(this);
     final OwnViewAnalyzer ownViews = new OwnViewAnalyzer(this);
-    final FunctionBodies bodies = new FunctionBodies(this);
-    final FunctionInliner inliner = new FunctionInliner(this);
-    final Readers readers = new Readers();
-    final PolicyAnalyzer policies = new PolicyAnalyzer(this);
-    final ClosedColumns closed = new ClosedColumns();
-    final Effects effects = new Effects();
-    final TypeQuestions types = new TypeQuestions();
+    public final FunctionBodies bodies = new FunctionBodies(this);
+    public final FunctionInliner inliner = new FunctionInliner(this);
+    public final Readers readers = new Readers();
+    public final PolicyAnalyzer policies = new PolicyAnalyzer(this);
+    public final ClosedColumns closed = new ClosedColumns();
+    public final Effects effects = new Effects();
+    public final TypeQuestions types = new TypeQuestions();
 
     /** The values that {@code *} leaves out. */
-    final Set<Expr> systemColumns = new HashSet<>();
+    public final Set<Expr> systemColumns = new HashSet<>();
 
     private final Set<SqlType> columnTypes = new LinkedHashSet<>();
     private final Set<SqlType> typesInViews = new LinkedHashSet<>();
-    final ExcludedColumns excluded = new ExcludedColumns();
+    public final ExcludedColumns excluded = new ExcludedColumns();
     private int steps;
     private int unreachable;
 
     /** Whether the present select has a GROUP BY, so that its expressions must keep the form of its keys. */
-    boolean matchesGroupingKeys;
+    public boolean matchesGroupingKeys;
 
     private Analysis(List<Integer> parameterOids, LiteralOperands literals, Conventions conventions, Catalog catalog) {
         this.literals = literals;
@@ -212,11 +223,11 @@ public final class Analysis {
         return writer;
     }
 
-    ExpressionAnalyzer expressions(Scope scope) {
+    public ExpressionAnalyzer expressions(Scope scope) {
         return new ExpressionAnalyzer(this, scope);
     }
 
-    <T> T under(Catalog inner, Supplier<T> part) {
+    public <T> T under(Catalog inner, Supplier<T> part) {
         Catalog outer = catalog;
         catalog = inner;
         try {
@@ -227,7 +238,7 @@ public final class Analysis {
     }
 
     /** Lets one part of the query name these types too. */
-    <T> T knowing(List<SqlType> offered, Supplier<T> part) {
+    public <T> T knowing(List<SqlType> offered, Supplier<T> part) {
         List<SqlType> added = offered.stream().filter(columnTypes::add).toList();
         try {
             return part.get();
@@ -237,7 +248,7 @@ public final class Analysis {
     }
 
     /** A type as the statement's columns have it, if any does. */
-    SqlType known(SqlType type) {
+    public SqlType known(SqlType type) {
         return Stream.concat(columnTypes.stream(), typesInViews.stream())
                 .map(SqlType::scalar)
                 .filter(other -> type.is(Kind.ENUM) && other.identity().equals(type.identity()))
@@ -246,7 +257,7 @@ public final class Analysis {
     }
 
     /** Lets the query name the type of a column. Those that only a view reads are known only within views. */
-    void learn(SqlType type) {
+    public void learn(SqlType type) {
         (views.isInside() ? typesInViews : columnTypes).add(type);
     }
 
@@ -256,7 +267,7 @@ public final class Analysis {
      *
      * @param written whether the name is the user's, and so follows the search path
      */
-    Optional<SqlType> userType(TypeName name, boolean written) {
+    public Optional<SqlType> userType(TypeName name, boolean written) {
         Optional<String> schema = Optional.ofNullable(name.schema())
                 .or(() -> written && !views.isInside() ? catalog.schemaOfType(name.name()) : Optional.of("public"));
         return Stream.concat(columnTypes.stream(), views.isInside() ? typesInViews.stream() : Stream.empty())
@@ -271,18 +282,18 @@ public final class Analysis {
     }
 
     /** Analyzes a part that constants before it have or have not ruled out. */
-    <T> T part(boolean ruledOut, Supplier<T> analysis) {
+    public <T> T part(boolean ruledOut, Supplier<T> analysis) {
         unreachable += ruledOut ? 1 : 0;
         T result = analysis.get();
         unreachable -= ruledOut ? 1 : 0;
         return result;
     }
 
-    boolean isReachable() {
+    public boolean isReachable() {
         return unreachable == 0;
     }
 
-    void step() {
+    public void step() {
         Work.check();
         if (++steps > MAX_STEPS) {
             throw new PgException(SqlState.STATEMENT_TOO_COMPLEX, "the query is too complex");
@@ -290,7 +301,7 @@ public final class Analysis {
     }
 
     /** Analyzes a use of the mirror's own catalog that stands for something in a text of the source's. */
-    <T> T inOwnCatalog(Supplier<T> part) {
+    public <T> T inOwnCatalog(Supplier<T> part) {
         return views.unbound("", () -> bodies.outside(() -> readers.as(Actor.SESSION, true, part)));
     }
 }

@@ -1,6 +1,7 @@
 package io.tidewater.dialect.analysis;
 
 import io.tidewater.dialect.Relation;
+import io.tidewater.dialect.analysis.scope.NamedValue;
 import io.tidewater.dialect.plan.Expr;
 import io.tidewater.dialect.plan.Slot;
 import io.tidewater.dialect.type.SqlType;
@@ -13,7 +14,7 @@ import java.util.Set;
 import java.util.function.Supplier;
 
 /** The columns that their reader has no privilege on, or that have gone. To name one is an error, even where its value is never needed. */
-final class ClosedColumns {
+public final class ClosedColumns {
     private final Map<Slot, Supplier<PgException>> errors = new HashMap<>();
 
     /** Call this after the relation's own policies and generated columns are analyzed, since those may use any column. */
@@ -44,7 +45,7 @@ final class ClosedColumns {
     }
 
     /** Gives back the value of a column or a whole row that the query names. */
-    Expr checked(Expr value) {
+    public Expr checked(Expr value) {
         for (Slot slot : errors.isEmpty() ? List.<Slot>of() : value.slots()) {
             Supplier<PgException> error = errors.get(slot);
             if (error != null) {
@@ -54,7 +55,7 @@ final class ClosedColumns {
         return value;
     }
 
-    List<NamedValue> checked(List<NamedValue> columns) {
+    public List<NamedValue> checked(List<NamedValue> columns) {
         return columns.stream()
                 .map(column -> column.with(checked(column.value())))
                 .toList();

@@ -1,6 +1,10 @@
 package io.tidewater.dialect.analysis;
 
 import io.tidewater.dialect.Relation;
+import io.tidewater.dialect.analysis.scope.FromNamespace;
+import io.tidewater.dialect.analysis.scope.Input;
+import io.tidewater.dialect.analysis.scope.NamedValue;
+import io.tidewater.dialect.analysis.scope.Scope;
 import io.tidewater.dialect.function.Casts;
 import io.tidewater.dialect.plan.Core;
 import io.tidewater.dialect.plan.Expr;
@@ -22,7 +26,7 @@ import java.util.TreeMap;
 import java.util.stream.Stream;
 
 /** Adds to a table's scan the columns that are not stored. Only those that a query uses are ever evaluated. */
-final class ComputedColumns {
+public final class ComputedColumns {
     private ComputedColumns() {}
 
     /** They are computed right above the scan, so that an outer join makes them null like the others. */
@@ -57,7 +61,7 @@ final class ComputedColumns {
     }
 
     /** All the columns, with each computed one as an expression over the stored ones. */
-    static List<NamedValue> inline(Analysis analysis, Relation.Table table, Input stored) {
+    public static List<NamedValue> inline(Analysis analysis, Relation.Table table, Input stored) {
         Input all = add(analysis, table, stored);
         Map<Expr, Expr> values = new HashMap<>();
         if (all.plan() instanceof Plan.Select select) {

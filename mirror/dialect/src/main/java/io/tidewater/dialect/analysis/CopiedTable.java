@@ -2,6 +2,7 @@ package io.tidewater.dialect.analysis;
 
 import io.tidewater.dialect.Catalog;
 import io.tidewater.dialect.Relation;
+import io.tidewater.dialect.analysis.scope.NamedValue;
 import io.tidewater.dialect.syntax.Query;
 import io.tidewater.dialect.syntax.Source;
 import java.util.List;

@@ -2,6 +2,7 @@ package io.tidewater.dialect.analysis;
 
 import io.tidewater.dialect.CatalogFunction;
 import io.tidewater.dialect.RowSignal;
+import io.tidewater.dialect.analysis.scope.Rows;
 import io.tidewater.dialect.plan.Call;
 import io.tidewater.dialect.plan.Expr;
 import io.tidewater.dialect.plan.Operation;
@@ -16,22 +17,22 @@ import java.util.Optional;
  * A statement's calls of functions that act. They are computed once, before it runs, so each is allowed only in a place
  * where that comes to what PostgreSQL does.
  */
-final class Effects {
+public final class Effects {
     private final List<Expr.Hosted> calls = new ArrayList<>();
     private final List<Expr.Hosted> settingReads = new ArrayList<>();
     private final List<SignalCall> signals = new ArrayList<>();
     private boolean readsClock;
     private boolean sleeps;
 
-    void noteClock() {
+    public void noteClock() {
         readsClock = true;
     }
 
-    void note(SignalCall call) {
+    public void note(SignalCall call) {
         signals.add(call);
     }
 
-    void note(Expr.Hosted call) {
+    public void note(Expr.Hosted call) {
         sleeps |= call.sleeps();
         if (call.sleeps() && readsClock) {
             throw PgException.unsupported("pg_sleep after clock_timestamp() in one statement");

@@ -3,6 +3,8 @@ package io.tidewater.dialect.analysis;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import io.tidewater.dialect.Relation;
+import io.tidewater.dialect.analysis.scope.FromNamespace;
+import io.tidewater.dialect.analysis.scope.NamedValue;
 import io.tidewater.dialect.syntax.Node;
 import io.tidewater.pgsql.PgException;
 import io.tidewater.table.schema.Column;
@@ -13,7 +15,7 @@ import java.util.stream.Stream;
  * The columns that a statement's tables have at the source and lack here. {@code *} leaves them out. Wherever else their
  * absence could change what a name means, the statement is refused.
  */
-final class ExcludedColumns {
+public final class ExcludedColumns {
     private final Multiset<String> names = HashMultiset.create();
 
     /** @param renamed how many of the table's first columns an alias names anew */
@@ -34,7 +36,7 @@ final class ExcludedColumns {
     }
 
     /** At the source, the name might have been found before the outer column or the table that it stands for here. */
-    void check(Node.Name name, FromNamespace innermost) {
+    public void check(Node.Name name, FromNamespace innermost) {
         String first = name.parts().getFirst();
         if (name.parts().size() == 1
                 && has(first)

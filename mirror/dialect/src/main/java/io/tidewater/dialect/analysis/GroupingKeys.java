@@ -1,5 +1,7 @@
 package io.tidewater.dialect.analysis;
 
+import io.tidewater.dialect.analysis.expression.ExpressionAnalyzer;
+import io.tidewater.dialect.analysis.scope.Input;
 import io.tidewater.dialect.function.Decimals;
 import io.tidewater.dialect.plan.Expr;
 import io.tidewater.dialect.plan.Plan;

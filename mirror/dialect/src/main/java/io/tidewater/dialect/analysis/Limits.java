@@ -1,5 +1,8 @@
 package io.tidewater.dialect.analysis;
 
+import io.tidewater.dialect.analysis.scope.Input;
+import io.tidewater.dialect.analysis.scope.NamedValue;
+import io.tidewater.dialect.analysis.scope.Rows;
 import io.tidewater.dialect.function.Choices;
 import io.tidewater.dialect.function.Functions;
 import io.tidewater.dialect.plan.Aggregate;
@@ -11,14 +14,14 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** LIMIT and OFFSET as tests of each row's number, for where the engine's own do not serve. */
-final class Limits {
+public final class Limits {
     /** A greater limit cuts nothing, and could overflow where the engine adds the offset to it. */
     private static final long ENDLESS = 1L << 62;
 
     private Limits() {}
 
     /** In a correlated subquery the engine takes only constants, so there the rows are numbered. */
-    static Rows runnable(Functions functions, Rows rows) {
+    public static Rows runnable(Functions functions, Rows rows) {
         Plan.Arrangement cut = rows.select().arrangement();
         if (cut.limit().constant() instanceof Long limit && limit > ENDLESS) {
             var offsetAlone = new Plan.Arrangement(

@@ -1,5 +1,13 @@
 package io.tidewater.dialect.analysis;
 
+import io.tidewater.dialect.analysis.expression.ExpressionAnalyzer;
+import io.tidewater.dialect.analysis.scope.Folding;
+import io.tidewater.dialect.analysis.scope.FromNamespace;
+import io.tidewater.dialect.analysis.scope.Input;
+import io.tidewater.dialect.analysis.scope.NamedValue;
+import io.tidewater.dialect.analysis.scope.Rows;
+import io.tidewater.dialect.analysis.scope.Scope;
+import io.tidewater.dialect.analysis.scope.Sequence;
 import io.tidewater.dialect.function.Casts;
 import io.tidewater.dialect.function.Choices;
 import io.tidewater.dialect.function.Coercion;
@@ -29,14 +37,14 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Analyzes WITH, VALUES and set operations. */
-final class QueryAnalyzer {
+public final class QueryAnalyzer {
     private final Analysis analysis;
 
     QueryAnalyzer(Analysis analysis) {
         this.analysis = analysis;
     }
 
-    Rows analyze(Query query, Scope outer) {
+    public Rows analyze(Query query, Scope outer) {
         analysis.step();
 
         List<CommonTable> with = new ArrayList<>();
@@ -184,7 +192,7 @@ final class QueryAnalyzer {
         return new Input(distinct.plan(List.of()), FromNamespace.of("", columns));
     }
 
-    Input unionAll(Rows left, Rows right) {
+    public Input unionAll(Rows left, Rows right) {
         return unionAll(left, right, commonSlots(SetOperator.UNION.name(), List.of(left.values(), right.values())));
     }
 

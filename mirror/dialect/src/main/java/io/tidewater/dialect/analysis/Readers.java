@@ -11,7 +11,7 @@ import java.util.Set;
 import java.util.function.Supplier;
 
 /** Whose privileges and policies hold for the part of a statement that is being analyzed. */
-final class Readers {
+public final class Readers {
     /**
      * @param callerNeedsGrants what {@code needsGrants} is wherever the caller is the reader
      * @param call counts the bodies of functions around the part, each of which PostgreSQL plans by itself
@@ -45,36 +45,36 @@ final class Readers {
         }
     }
 
-    void noteCall(SourceFunction function) {
+    public void noteCall(SourceFunction function) {
         (openLenders > 0 ? lentCalls : calls).add(function);
     }
 
     /** Who {@code current_user} is. */
-    Actor caller() {
+    public Actor caller() {
         return now.caller;
     }
 
     /** As whom tables and views are read. */
-    Actor reader() {
+    public Actor reader() {
         return now.reader;
     }
 
     /** Whether the session's grants must cover what is read. */
-    boolean needsGrants() {
+    public boolean needsGrants() {
         return now.needsGrants;
     }
 
-    int call() {
+    public int call() {
         return now.call;
     }
 
     /** For the body of a {@code SECURITY DEFINER} function. */
-    <T> T as(Actor owner, boolean needsGrants, Supplier<T> body) {
+    public <T> T as(Actor owner, boolean needsGrants, Supplier<T> body) {
         return in(new State(owner, owner, needsGrants, needsGrants, now.call + 1), body);
     }
 
     /** For the body of any other function. It reads as its caller, even if a view or a policy calls it. */
-    <T> T asCaller(Supplier<T> body) {
+    public <T> T asCaller(Supplier<T> body) {
         return as(now.caller, now.callerNeedsGrants, body);
     }
 
@@ -83,7 +83,7 @@ final class Readers {
         return in(new State(now.caller, now.caller, now.callerNeedsGrants, now.callerNeedsGrants, now.call), query);
     }
 
-    <T> T inPolicyOf(Relation.Table table, Actor reader, Supplier<T> condition) {
+    public <T> T inPolicyOf(Relation.Table table, Actor reader, Supplier<T> condition) {
         secured.add(new AccessBasis.Read(table, reader, List.of()));
         return readingAs(reader, condition);
     }

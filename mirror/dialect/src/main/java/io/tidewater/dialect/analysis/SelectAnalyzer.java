@@ -1,5 +1,13 @@
 package io.tidewater.dialect.analysis;
 
+import io.tidewater.dialect.analysis.expression.ExpressionAnalyzer;
+import io.tidewater.dialect.analysis.scope.Folding;
+import io.tidewater.dialect.analysis.scope.FromNamespace;
+import io.tidewater.dialect.analysis.scope.Input;
+import io.tidewater.dialect.analysis.scope.NamedValue;
+import io.tidewater.dialect.analysis.scope.Rows;
+import io.tidewater.dialect.analysis.scope.Scope;
+import io.tidewater.dialect.analysis.scope.Sequence;
 import io.tidewater.dialect.function.Casts;
 import io.tidewater.dialect.function.Choices;
 import io.tidewater.dialect.function.Coercion;

@@ -1,6 +1,7 @@
 package io.tidewater.dialect.analysis;
 
 import io.tidewater.dialect.RowSignal;
+import io.tidewater.dialect.analysis.scope.Rows;
 import io.tidewater.dialect.function.Functions;
 import io.tidewater.dialect.function.TextForms;
 import io.tidewater.dialect.plan.Aggregate;
@@ -19,11 +20,11 @@ import java.util.Set;
  * @param pid as text
  * @param value what stands for the call in the query
  */
-record SignalCall(String function, Expr pid, Expr value) {
+public record SignalCall(String function, Expr pid, Expr value) {
     private static final String TERMINATE = "pg_terminate_backend";
-    static final Set<String> FUNCTIONS = Set.of("pg_cancel_backend", TERMINATE);
+    public static final Set<String> FUNCTIONS = Set.of("pg_cancel_backend", TERMINATE);
 
-    static SignalCall of(Functions functions, String function, Expr pid) {
+    public static SignalCall of(Functions functions, String function, Expr pid) {
         return new SignalCall(
                 function,
                 TextForms.print(functions, pid),

@@ -2,6 +2,12 @@ package io.tidewater.dialect.analysis;
 
 import io.tidewater.base.Work;
 import io.tidewater.dialect.Relation;
+import io.tidewater.dialect.analysis.scope.Folding;
+import io.tidewater.dialect.analysis.scope.FromNamespace;
+import io.tidewater.dialect.analysis.scope.Input;
+import io.tidewater.dialect.analysis.scope.NamedValue;
+import io.tidewater.dialect.analysis.scope.Rows;
+import io.tidewater.dialect.analysis.scope.Scope;
 import io.tidewater.dialect.plan.Barrier;
 import io.tidewater.dialect.plan.Core;
 import io.tidewater.dialect.plan.Derivation;
@@ -26,7 +32,7 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 
 /** Puts the queries of the source's views in place of their names, and notes which relations the reader needs a grant on. */
-final class ViewAnalyzer {
+public final class ViewAnalyzer {
     /** Views that each read the one before twice take no time to define, and double the plan at each level. */
     private static final int MAX_EXPANSIONS = 1000;
 
@@ -64,17 +70,17 @@ final class ViewAnalyzer {
     }
 
     /** Whether a text that the source has printed is being analyzed. */
-    boolean isInside() {
+    public boolean isInside() {
         return bindings.isPresent();
     }
 
     /** Analyzes such a text. */
-    <T> T bound(String sql, List<Relation.Bound> readable, List<SourceFunction.Ref> calls, Supplier<T> part) {
+    public <T> T bound(String sql, List<Relation.Bound> readable, List<SourceFunction.Ref> calls, Supplier<T> part) {
         return text(sql, Optional.of(new Bindings(readable, calls)), part);
     }
 
     /** Analyzes a function's quoted body, or the query of a view of the mirror's own. */
-    <T> T unbound(String sql, Supplier<T> part) {
+    public <T> T unbound(String sql, Supplier<T> part) {
         return analysis.functions.readingLiteralsAs(
                 analysis.conventions.literals(), () -> text(sql, Optional.empty(), part));
     }
@@ -91,7 +97,7 @@ final class ViewAnalyzer {
     }
 
     /** The source's own functions that a view's query calls. Empty outside views. */
-    Optional<List<SourceFunction.Ref>> boundCalls() {
+    public Optional<List<SourceFunction.Ref>> boundCalls() {
         return bindings.map(Bindings::calls);
     }
 
@@ -159,7 +165,7 @@ final class ViewAnalyzer {
     }
 
     /** Those of its columns. They are not mirrored, so they are derived as the source derived them. */
-    List<Long> collationsOf(Relation.SourceView view) {
+    public List<Long> collationsOf(Relation.SourceView view) {
         return collations.computeIfAbsent(new Relation.Name(view.schema(), view.name()), _ -> {
             PgException refusal =
                     PgException.unsupported("returning the rows of a view whose collations cannot be told");
@@ -191,7 +197,7 @@ final class ViewAnalyzer {
     }
 
     /** A relation's columns under the names, and in the order, that they had when the view's query was printed. */
-    List<NamedValue> columnsThen(Relation.Bound bound, List<NamedValue> now) {
+    public List<NamedValue> columnsThen(Relation.Bound bound, List<NamedValue> now) {
         return bound.columns().stream()
                 .map(column -> column.now()
                         .flatMap(name -> FromNamespace.find(now, name))
@@ -229,7 +235,7 @@ final class ViewAnalyzer {
         return rows.under(FromNamespace.of("", columns));
     }
 
-    Input fenced(Input rows) {
+    public Input fenced(Input rows) {
         return new Rows(
                         Plan.Select.of(rows.plan(), List.of(), List.of()).arranged(Barrier.inOrder(rows.order())),
                         rows.names().columns(),
@@ -238,7 +244,7 @@ final class ViewAnalyzer {
     }
 
     /** The source has accepted the query, so what looks like a mistake in it is a limit of the mirror. */
-    static PgException outside(PgException inner, Function<String, PgException> refusal) {
+    public static PgException outside(PgException inner, Function<String, PgException> refusal) {
         boolean limit = inner.state() == SqlState.FEATURE_NOT_SUPPORTED
                 || (inner.state().code().startsWith("42")
                         && inner.state() != SqlState.INVALID_OBJECT_DEFINITION

@@ -1,6 +1,6 @@
 package io.tidewater.dialect.divide;
 
-import io.tidewater.dialect.analysis.Sequence;
+import io.tidewater.dialect.analysis.scope.Sequence;
 import io.tidewater.dialect.plan.Aggregate;
 import io.tidewater.dialect.plan.Barrier;
 import io.tidewater.dialect.plan.Call;

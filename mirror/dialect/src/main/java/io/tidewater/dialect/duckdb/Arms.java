@@ -1,6 +1,6 @@
 package io.tidewater.dialect.duckdb;
 
-import io.tidewater.dialect.analysis.Sequence;
+import io.tidewater.dialect.analysis.scope.Sequence;
 import io.tidewater.dialect.plan.Aggregate;
 import io.tidewater.dialect.plan.AggregateFunction;
 import io.tidewater.dialect.plan.CommonTable;

@@ -2,7 +2,7 @@ package io.tidewater.engine.spread;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.micrometer.core.instrument.Counter;
-import io.tidewater.engine.ShareWorker;
+import io.tidewater.engine.worker.ShareWorker;
 import io.tidewater.scan.Cancellation;
 import io.tidewater.scan.ColumnTotals;
 import io.tidewater.scan.run.SplitRunner;

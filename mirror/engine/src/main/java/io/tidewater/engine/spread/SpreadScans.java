@@ -4,7 +4,7 @@ import io.tidewater.base.NodeContext;
 import io.tidewater.base.peer.CallKind;
 import io.tidewater.base.peer.QueryPeers;
 import io.tidewater.engine.EngineLimits;
-import io.tidewater.engine.ShareWorker;
+import io.tidewater.engine.worker.ShareWorker;
 import io.tidewater.scan.Cancellation;
 import io.tidewater.scan.ColumnTotals;
 import io.tidewater.scan.PartialAggregate;

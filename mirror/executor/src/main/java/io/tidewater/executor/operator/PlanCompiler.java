@@ -4,7 +4,7 @@ import com.google.common.collect.Lists;
 import io.tidewater.base.Work;
 import io.tidewater.dialect.Relation;
 import io.tidewater.dialect.ScanPlan;
-import io.tidewater.dialect.analysis.Sequence;
+import io.tidewater.dialect.analysis.scope.Sequence;
 import io.tidewater.dialect.duckdb.LeadingKeys;
 import io.tidewater.dialect.plan.Aggregate;
 import io.tidewater.dialect.plan.Barrier;

@@ -1,7 +1,7 @@
 package io.tidewater.executor.window;
 
 import io.tidewater.base.Work;
-import io.tidewater.dialect.analysis.Sequence;
+import io.tidewater.dialect.analysis.scope.Sequence;
 import io.tidewater.dialect.plan.Aggregate;
 import io.tidewater.dialect.plan.Core;
 import io.tidewater.dialect.plan.Expr;

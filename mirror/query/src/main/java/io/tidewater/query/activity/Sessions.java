@@ -3,7 +3,7 @@ package io.tidewater.query.activity;
 import com.google.common.collect.ConcurrentHashMultiset;
 import com.google.common.collect.Multiset;
 import io.tidewater.base.ClusterConfig;
-import io.tidewater.engine.RunningQuery;
+import io.tidewater.engine.admission.RunningQuery;
 import io.tidewater.pgsql.PgException;
 import io.tidewater.pgsql.SqlState;
 import io.tidewater.pgwire.server.Client;

@@ -1,7 +1,7 @@
 package io.tidewater.query.owner;
 
 import com.google.common.base.Strings;
-import io.tidewater.engine.HeldRows;
+import io.tidewater.engine.result.HeldRows;
 import io.tidewater.pgsql.PgException;
 import io.tidewater.pgsql.SqlState;
 import io.tidewater.table.codec.ByteInput;
@@ -9,7 +9,7 @@ import io.tidewater.table.codec.ByteOutput;
 
 /** What a node answers to a run that it was asked to do. */
 public sealed interface OwnerReply {
-    /** @param small see {@link io.tidewater.engine.RecentQueries} */
+    /** @param small see {@link io.tidewater.engine.admission.RecentQueries} */
     record Rows(HeldRows rows, long workNanos, boolean small) implements OwnerReply {}
 
     /** An error that the asking node would meet too, or a refusal for overload. */

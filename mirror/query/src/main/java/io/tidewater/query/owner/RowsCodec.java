@@ -1,7 +1,7 @@
 package io.tidewater.query.owner;
 
-import io.tidewater.engine.HeldRows;
 import io.tidewater.engine.duckdb.DuckType;
+import io.tidewater.engine.result.HeldRows;
 import io.tidewater.scan.Batch;
 import io.tidewater.table.codec.ByteInput;
 import io.tidewater.table.codec.ByteOutput;

@@ -1,2 +1,2 @@
-/** SQL sessions on a query node: statements, the read that each belongs to, cursors, users and activity. */
+/** The backend that a query node serves over the wire: it builds what sessions share, and opens them. */
 package io.tidewater.query.server;

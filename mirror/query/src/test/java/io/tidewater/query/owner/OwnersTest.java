@@ -8,7 +8,7 @@ import io.tidewater.base.Metrics;
 import io.tidewater.base.peer.QueryPeer;
 import io.tidewater.base.peer.QueryPeer.Health;
 import io.tidewater.base.peer.Standing;
-import io.tidewater.engine.HeldRows;
+import io.tidewater.engine.result.HeldRows;
 import io.tidewater.table.schema.Value;
 import io.tidewater.testkit.SeededEnvironment;
 import java.time.Duration;

@@ -21,6 +21,7 @@ import io.tidewater.maintained.MaintainedQueries;
 import io.tidewater.maintained.Policy;
 import io.tidewater.pgwire.server.PgServer;
 import io.tidewater.pgwire.server.ServerOptions;
+import io.tidewater.query.access.Users;
 import io.tidewater.table.access.AccessStore;
 import io.tidewater.testkit.MemoryStore;
 import io.tidewater.testkit.TestNodes;

@@ -32,10 +32,10 @@ import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 
 /** A mirror whose tables, position and head checks a test sets. Its scans ignore filters. */
-final class ScriptedMirror implements Mirror {
+public final class ScriptedMirror implements Mirror {
     final AtomicInteger scansPlanned = new AtomicInteger();
     final AtomicInteger searchesOfPast = new AtomicInteger();
-    volatile Runnable beforeRead = () -> {};
+    public volatile Runnable beforeRead = () -> {};
     volatile Runnable onScan = () -> {};
     volatile Runnable beforeReadOfLive = () -> {};
     volatile BooleanSupplier confirmation = () -> true;
@@ -67,7 +67,7 @@ final class ScriptedMirror implements Mirror {
                 state.position + 1, tables.equals(state.tables) ? state.tables : tables, contents, state.database);
     }
 
-    synchronized void describe(Attributes database) {
+    public synchronized void describe(Attributes database) {
         state = new State(state.position + 1, state.tables, state.contents, database);
     }
 

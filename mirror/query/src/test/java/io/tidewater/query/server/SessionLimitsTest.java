@@ -7,7 +7,7 @@ import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import io.tidewater.base.MemoryAccount;
 import io.tidewater.base.Work;
-import io.tidewater.engine.RunningQuery;
+import io.tidewater.engine.admission.RunningQuery;
 import io.tidewater.pgsql.PgException;
 import io.tidewater.scan.Cancellation;
 import io.tidewater.testkit.Eventually;

@@ -17,6 +17,7 @@ import io.tidewater.maintained.MaintainedQueries;
 import io.tidewater.maintained.Policy;
 import io.tidewater.pgwire.server.PgServer;
 import io.tidewater.pgwire.server.ServerOptions;
+import io.tidewater.query.access.Users;
 import io.tidewater.table.access.AccessStore;
 import io.tidewater.table.schema.Column;
 import io.tidewater.table.schema.ColumnType;
@@ -40,7 +41,7 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.LongStream;
 
 /** A query node's sessions and engine over a {@link ScriptedMirror}. */
-final class TestServer implements AutoCloseable {
+public final class TestServer implements AutoCloseable {
     static final TableSchema NUMBERS = numbers(1, "numbers");
 
     private static final String PASSWORD = "owner";
@@ -51,22 +52,22 @@ final class TestServer implements AutoCloseable {
     /** Stands still unless a test sleeps on it. */
     final SeededEnvironment accessClock = new SeededEnvironment(1);
 
-    final ScriptedMirror mirror = new ScriptedMirror(accessClock);
+    public final ScriptedMirror mirror = new ScriptedMirror(accessClock);
     final AtomicReference<Duration> silenceAtWriters = new AtomicReference<>(Duration.ZERO);
     final Users users = new Users(
             PASSWORD, access, mirror, silenceAtWriters::get, accessClock, Duration.ofMinutes(1), Duration.ofMinutes(1));
     final QueryEngine engine;
-    final Metrics metrics;
+    public final Metrics metrics;
 
     private final QueryBackend backend;
     private final PgServer server;
 
-    TestServer(Path dir, Map<String, String> settings) {
+    public TestServer(Path dir, Map<String, String> settings) {
         this(dir, settings, false, Optional.empty());
     }
 
     /** Its sessions wait on {@link #accessClock}, so their patience costs no time. */
-    static TestServer onSeededClock(Path dir, Map<String, String> settings) {
+    public static TestServer onSeededClock(Path dir, Map<String, String> settings) {
         return new TestServer(dir, settings, true, Optional.empty());
     }
 
@@ -100,13 +101,13 @@ final class TestServer implements AutoCloseable {
     }
 
     /** Makes the table {@code numbers} hold 1 to {@code count}. */
-    void commitNumbers(int count) {
+    public void commitNumbers(int count) {
         mirror.commit(
                 NUMBERS,
                 RowBlock.of(LongVector.of(LongStream.rangeClosed(1, count).toArray())));
     }
 
-    Connection connect() throws SQLException {
+    public Connection connect() throws SQLException {
         return connect("live", ClusterConfig.OWNER, PASSWORD);
     }
 
@@ -120,14 +121,14 @@ final class TestServer implements AutoCloseable {
     }
 
     /** Each row as its columns' text, joined by {@code |}. */
-    static List<String> rows(Connection connection, String sql) throws SQLException {
+    public static List<String> rows(Connection connection, String sql) throws SQLException {
         try (Statement statement = connection.createStatement()) {
             return statement.execute(sql) ? ResultRows.of(statement.getResultSet()) : List.of();
         }
     }
 
     /** The SQLSTATE with which a statement fails, or null if it does not. */
-    static String failure(Connection connection, String sql) {
+    public static String failure(Connection connection, String sql) {
         SQLException error = catchThrowableOfType(SQLException.class, () -> rows(connection, sql));
         return error == null ? null : error.getSQLState();
     }

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidewater.base.Environment;
 import io.tidewater.base.Json;
 import io.tidewater.pgwire.server.ScramVerifier;
+import io.tidewater.query.access.CaptureSilence;
 import io.tidewater.table.access.AccessBulletins;
 import io.tidewater.table.access.AccessBulletins.Bulletin;
 import io.tidewater.table.access.AccessStore;

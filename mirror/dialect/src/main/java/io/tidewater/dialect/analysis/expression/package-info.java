@@ -1,0 +1,2 @@
+/** Gives expressions their types and meanings. */
+package io.tidewater.dialect.analysis.expression;

@@ -1,0 +1,533 @@
+package io.tidewater.engine.admission;
+
+import io.tidewater.base.Environment;
+import io.tidewater.base.MemoryAccount;
+import io.tidewater.engine.Failures;
+import io.tidewater.engine.QueryEngine;
+import io.tidewater.engine.Tenant;
+import io.tidewater.scan.Cancellation;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
+import java.time.Duration;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.IntSupplier;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** The handle by which other threads watch and stop one execution. {@link QueryEngine} explains its stages. */
+public final class RunningQuery implements Cancellation {
+    public enum Stage {
+        /** Waiting for its position or for an equal query, or sending rows that are already computed. */
+        READING,
+        /** Waiting for the node that owns its tenant. */
+        FORWARDED,
+        QUEUED,
+        LOOKUP,
+        QUICK,
+        /** A lookup or a quick query that waits for the store. */
+        FETCHING,
+        HEAVY,
+        LONG,
+        /** Waiting for the parts that the query nodes compute. */
+        SPREAD,
+        /** Computing more of a large result. */
+        STREAMING;
+
+        boolean isInHeavyLane() {
+            return this == HEAVY || this == LONG || this == STREAMING;
+        }
+
+        @Override
+        public String toString() {
+            return name().toLowerCase(Locale.ROOT);
+        }
+    }
+
+    /** @param longGate a free place there lets the query go on when its time is up */
+    record Trial(BooleanSupplier isUp, @Nullable Gate longGate) {}
+
+    /** The query has used up its time at this stage. */
+    static final class TrialOver extends RuntimeException {
+        private static final long serialVersionUID = 1;
+
+        TrialOver() {
+            super(null, null, false, false);
+        }
+    }
+
+    /** The {@link MemoryGuard} has stopped the query, to see what that frees. */
+    public static final class Halted extends RuntimeException {
+        private static final long serialVersionUID = 1;
+
+        public Halted() {
+            super(null, null, false, false);
+        }
+    }
+
+    /** @param left completes when the query has left its turn, and so freed its memory */
+    private record Halt(CompletableFuture<Void> left, CompletableFuture<Boolean> guilty) {}
+
+    /** DuckDB may take this long to notice an interrupt. */
+    private static final Duration HALT_PATIENCE = Duration.ofSeconds(2);
+
+    /** A run that holds a lookup's place for longer, without giving way, loses it. */
+    private static final long LONGEST_LOOKUP_NANOS = Duration.ofMillis(20).toNanos();
+
+    private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
+
+    private final Tenant tenant;
+    private final Cancellation client;
+    private final Traffic traffic;
+    private boolean provedSmall;
+    private @Nullable PoolOverload pools;
+    private volatile Stage stage = Stage.READING;
+    private volatile boolean trialOver;
+    private final HelperTime helpers = new HelperTime();
+    private volatile @Nullable Halt halt;
+    private volatile long enteredNanos;
+    private volatile LongSupplier timeElsewhere = () -> 0;
+    private volatile IntSupplier freeThreads = () -> 0;
+    private volatile @Nullable HeavyPace pace;
+    private Runnable whenSlow = () -> {};
+    private @Nullable Gate place;
+    private @Nullable Gate waitingRoom;
+    private @Nullable Trial trial;
+    private @Nullable Turns turns;
+    private @Nullable Runnable interrupt;
+
+    /** What its scans hold in this turn, and the most that they have. Between turns, a result counts that itself. */
+    private long scanBytes;
+
+    private long chargedBytes;
+
+    public RunningQuery(String user, Cancellation client) {
+        this(Tenant.of(user), client);
+    }
+
+    public RunningQuery(Tenant tenant, Cancellation client) {
+        this(tenant, Traffic.COSTLY, client);
+    }
+
+    /**
+     * @param tenant whose share of the places it takes
+     * @param traffic that of its connection
+     */
+    public RunningQuery(Tenant tenant, Traffic traffic, Cancellation client) {
+        this.traffic = traffic;
+        this.tenant = tenant;
+        this.client = client;
+    }
+
+    public Tenant tenant() {
+        return tenant;
+    }
+
+    String user() {
+        return tenant.user();
+    }
+
+    public void usePace(HeavyPace ofLane) {
+        pace = ofLane;
+    }
+
+    /** Scans some rows for the worker, and then rests for as long as its {@link HeavyPace} asks. */
+    public <T> T atPace(Supplier<T> scanning) {
+        HeavyPace mine = pace;
+        if (mine == null) {
+            return scanning.get();
+        }
+        long before = THREADS.getCurrentThreadCpuTime();
+        T scanned = scanning.get();
+        LockSupport.parkNanos(mine.restAfter(THREADS.getCurrentThreadCpuTime() - before));
+        return scanned;
+    }
+
+    void useThreads(IntSupplier free) {
+        freeThreads = free;
+    }
+
+    @Override
+    public int freeThreads() {
+        return freeThreads.getAsInt();
+    }
+
+    public Stage stage() {
+        return stage;
+    }
+
+    @Override
+    public void check() {
+        client.check();
+        if (halt != null) {
+            throw new Halted();
+        }
+        if (trialOver) {
+            throw new TrialOver();
+        }
+    }
+
+    /** Without room to spare, a query that can start again moves on towards the heavy lane, where few run at once. */
+    @Override
+    public synchronized void holdColumns(long moreBytes) {
+        if (place == null) {
+            return;
+        }
+        long wanted = Math.max(0, scanBytes + moreBytes);
+        if (wanted > chargedBytes) {
+            if (turns != null || (trial != null && !stage.isInHeavyLane())) {
+                if (!MemoryAccount.CLIENTS.trySpare(wanted - chargedBytes)) {
+                    trialOver = true;
+                    throw new TrialOver();
+                }
+            } else if (!MemoryAccount.CLIENTS.tryTake(wanted - chargedBytes)) {
+                throw Failures.outOfHeap();
+            }
+            chargedBytes = wanted;
+        }
+        scanBytes = wanted;
+    }
+
+    /**
+     * Like {@link #check}, for a {@linkplain QueryEngine#inJava run in Java}, which waits here for cheaper ones once it proves
+     * large. It is for the run's own thread, while that holds no lock and loads nothing for others.
+     *
+     * @throws io.tidewater.pgsql.PgException 53000 if the node is overloaded
+     */
+    public void giveWay() {
+        check();
+        Turns mine = turns;
+        if (mine != null && mine.isDue()) {
+            mine.measure();
+            if (mine.isOutOfTime()) {
+                throw new TrialOver();
+            }
+            if (mine.isLarge()) {
+                queueAgain(mine);
+            }
+            mine.beginNext();
+        }
+    }
+
+    /** Says how many rows the run is about to read, and {@linkplain #giveWay gives way} at once if they are many. */
+    public void expectRows(long rows) {
+        if (turns != null) {
+            turns.expectRows(rows);
+        }
+        giveWay();
+    }
+
+    /** Whether its run in Java, which is under way, has had to {@linkplain #giveWay give way}. */
+    public boolean hasProvedLarge() {
+        return turns != null && turns.isLarge();
+    }
+
+    /** Its run in Java has the answer. */
+    void noteAnswer() {
+        provedSmall = !hasProvedLarge();
+    }
+
+    public boolean hasProvedSmall() {
+        return provedSmall;
+    }
+
+    public Traffic traffic() {
+        return traffic;
+    }
+
+    /** Waits for another node, in no place of this one's. */
+    public <T> T whileForwarded(Supplier<T> wait) {
+        stage = Stage.FORWARDED;
+        try {
+            return wait.get();
+        } finally {
+            stage = Stage.READING;
+        }
+    }
+
+    /** Counts what another node has done for it as its own. */
+    public void noteWorkOfOwner(long nanos, boolean small) {
+        long total = nanosElsewhere() + nanos;
+        timeElsewhere = () -> total;
+        provedSmall = small;
+    }
+
+    private void awaitPlace(int rank, Consumer<Cancellation> wait) {
+        if (traffic != Traffic.COSTLY) {
+            Objects.requireNonNull(pools).await(tenant, traffic, rank, refusal -> wait.accept(and(refusal)));
+        } else {
+            wait.accept(this);
+        }
+    }
+
+    private void queueAgain(Turns mine) {
+        Gate held;
+        synchronized (this) {
+            held = Objects.requireNonNull(place);
+            place = null;
+            stage = Stage.QUEUED;
+        }
+        if (held.equals(mine.gate)) {
+            // Refusing it now would waste its work.
+            awaitPlace(PoolOverload.SPARED, checks -> held.giveWay(tenant, mine.rank(), mine.graceNanos(), checks));
+        } else {
+            held.leave(tenant);
+            awaitPlace(mine.rank(), checks -> mine.gate.enter(tenant, mine.rank(), mine.graceNanos(), checks));
+        }
+        synchronized (this) {
+            place = mine.gate;
+            stage = Stage.LOOKUP;
+        }
+    }
+
+    synchronized void beginTurns(Turns fresh) {
+        turns = fresh;
+    }
+
+    public void checkClient() {
+        client.check();
+    }
+
+    public boolean isWanted() {
+        try {
+            client.check();
+            return true;
+        } catch (RuntimeException _) {
+            return false;
+        }
+    }
+
+    /**
+     * Does a task, and tells the listener on this thread when the query turns out not to be a quick one, and then now and
+     * again while it waits. The listener may throw, since no work is under way then.
+     */
+    public <T> T ifSlow(Runnable listener, Supplier<T> task) {
+        whenSlow = listener;
+        try {
+            return task.get();
+        } finally {
+            whenSlow = () -> {};
+        }
+    }
+
+    /** Does a task that computes on other threads or in another process, where only its time can be measured. */
+    public <T extends @Nullable Object> T elsewhere(Supplier<T> task) {
+        long before = nanosElsewhere();
+        long start = System.nanoTime();
+        timeElsewhere = () -> before + System.nanoTime() - start;
+        try {
+            return task.get();
+        } finally {
+            long total = nanosElsewhere();
+            timeElsewhere = () -> total;
+        }
+    }
+
+    /** Counts the tasks that these threads are given as its own work. */
+    public Executor helpedBy(Executor threads) {
+        return task -> threads.execute(() -> helpers.run(task));
+    }
+
+    /** The part of {@link #workNanos} that any thread may ask for, and that grows while a heavy query runs. */
+    public long nanosElsewhere() {
+        return timeElsewhere.getAsLong();
+    }
+
+    /** A clock for the query's own thread, which stands still while it waits for a place, a core or the store. */
+    public long workNanos() {
+        return THREADS.getCurrentThreadCpuTime() + nanosElsewhere() + helpers.nanos();
+    }
+
+    public void noteSlow() {
+        whenSlow.run();
+    }
+
+    /**
+     * A quick query that waits for the store moves to the waiting room, if that has a place, and leaves its own to another.
+     * It comes back without queueing, since others may by then be waiting for what it loads.
+     */
+    @Override
+    public void waitFor(Runnable wait) {
+        Stage before = stage;
+        Gate left = stepAside(before);
+        try {
+            wait.run();
+        } finally {
+            if (left != null) {
+                stepBack(left, before);
+            }
+        }
+    }
+
+    private synchronized @Nullable Gate stepAside(Stage before) {
+        Gate left = place;
+        boolean brief = stage == before && (stage == Stage.QUICK || stage == Stage.LOOKUP);
+        if (!brief || left == null || waitingRoom == null || !waitingRoom.enterIfFree(tenant)) {
+            return null;
+        }
+        left.leave(tenant);
+        place = waitingRoom;
+        stage = Stage.FETCHING;
+        return left;
+    }
+
+    private synchronized void stepBack(Gate left, Stage before) {
+        if (stage == Stage.FETCHING) {
+            left.overdraw(tenant);
+            Objects.requireNonNull(place).leave(tenant);
+            place = left;
+            stage = before;
+        }
+    }
+
+    void enter(Gate gate, Stage next, Gate waiting, PoolOverload watch) {
+        if (pools == null && traffic == Traffic.POOLED && !watch.admits(tenant)) {
+            throw Failures.overloaded();
+        }
+        pools = watch;
+        stage = Stage.QUEUED;
+        switch (next) {
+            case QUICK -> awaitPlace(Integer.MAX_VALUE - 1, checks -> gate.enter(tenant, checks));
+            case HEAVY, LONG -> awaitPlace(Integer.MAX_VALUE, checks -> gate.enter(tenant, checks.and(this::noteSlow)));
+            case STREAMING -> gate.enter(tenant, and(this::noteSlow));
+            default -> awaitPlace(PoolOverload.SPARED, checks -> gate.enter(tenant, checks));
+        }
+        synchronized (this) {
+            place = gate;
+            waitingRoom = waiting;
+            enteredNanos = System.nanoTime();
+            stage = next;
+        }
+    }
+
+    /** Holds a place at a gate that is no stage's while it does a task. */
+    <T> T behind(Gate gate, Supplier<T> task) {
+        stage = Stage.QUEUED;
+        try {
+            gate.enter(tenant, and(this::noteSlow));
+        } finally {
+            stage = Stage.READING;
+        }
+        try {
+            return task.get();
+        } finally {
+            gate.leave(tenant);
+        }
+    }
+
+    /** Waits for its parts, which take places of their own. */
+    <T> T whileSpread(Supplier<T> parts) {
+        stage = Stage.SPREAD;
+        try {
+            return elsewhere(parts);
+        } finally {
+            stage = Stage.READING;
+        }
+    }
+
+    synchronized void leave() {
+        if (halt != null) {
+            halt.left.complete(null);
+        }
+        if (place != null) {
+            place.leave(tenant);
+        }
+        MemoryAccount.CLIENTS.giveBack(chargedBytes);
+        chargedBytes = 0;
+        scanBytes = 0;
+        place = null;
+        turns = null;
+        trial = null;
+        trialOver = false;
+        stage = Stage.READING;
+    }
+
+    synchronized void beginTrial(Trial limit) {
+        trial = limit;
+    }
+
+    /** Returns whether its time had run out, in which case the query may have been interrupted. */
+    synchronized boolean endTrial() {
+        trial = null;
+        return trialOver;
+    }
+
+    long nanosAtWork() {
+        return System.nanoTime() - enteredNanos;
+    }
+
+    /** Sends a quick query on to the heavy lane, where few run at once. */
+    synchronized void endQuickTrial() {
+        trialOver |= (stage == Stage.QUICK || stage == Stage.FETCHING) && trial != null;
+    }
+
+    /** Stops a query that is in the heavy lane, and then decides whether it fails. Returns true if so. */
+    boolean haltAndJudge(BooleanSupplier isGuilty) {
+        var mine = new Halt(new CompletableFuture<>(), new CompletableFuture<>());
+        synchronized (this) {
+            if (!stage.isInHeavyLane()) {
+                return false;
+            }
+            halt = mine;
+            interruptIfUnwanted();
+        }
+        try {
+            mine.guilty.complete(!Environment.SYSTEM.await(mine.left, HALT_PATIENCE) || isGuilty.getAsBoolean());
+        } finally {
+            mine.guilty.complete(true);
+        }
+        return mine.guilty.join();
+    }
+
+    /** After {@link Halted}, returns true if the query must fail, and otherwise lets it start again. */
+    public boolean awaitVerdict() {
+        boolean guilty = Objects.requireNonNull(halt).guilty.join();
+        halt = null;
+        return guilty;
+    }
+
+    /** Says how to interrupt its work, or with null makes sure that no more interrupts reach that. */
+    public synchronized void useInterrupt(@Nullable Runnable current) {
+        interrupt = current;
+    }
+
+    /** Ends a trial whose time is up, and interrupts DuckDB if the query should stop. The watchdog calls it often. */
+    synchronized void enforce() {
+        if (turns != null
+                && stage == Stage.LOOKUP
+                && !turns.gate.equals(place)
+                && nanosAtWork() > LONGEST_LOOKUP_NANOS) {
+            turns.gate.overdraw(tenant);
+            Objects.requireNonNull(place).leave(tenant);
+            place = turns.gate;
+        }
+        if (trial != null && trial.isUp().getAsBoolean()) {
+            Gate longGate = trial.longGate();
+            trial = null;
+            if (longGate != null && longGate.enterIfFree(tenant)) {
+                Objects.requireNonNull(place).leave(tenant);
+                place = longGate;
+                stage = Stage.LONG;
+            } else {
+                trialOver = true;
+            }
+        }
+        interruptIfUnwanted();
+    }
+
+    public synchronized void interruptIfUnwanted() {
+        try {
+            check();
+        } catch (RuntimeException reasonToStop) {
+            if (interrupt != null) {
+                interrupt.run();
+            }
+        }
+    }
+}

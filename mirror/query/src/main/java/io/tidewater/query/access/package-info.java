@@ -1,0 +1,2 @@
+/** Who may connect, and what each session may read at each moment. */
+package io.tidewater.query.access;

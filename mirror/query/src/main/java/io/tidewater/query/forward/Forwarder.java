@@ -1,0 +1,244 @@
+package io.tidewater.query.forward;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.google.common.collect.MapMaker;
+import com.google.common.hash.HashCode;
+import com.google.common.hash.Hashing;
+import io.micrometer.core.instrument.Counter;
+import io.tidewater.base.Environment;
+import io.tidewater.base.NodeContext;
+import io.tidewater.base.Settings;
+import io.tidewater.base.peer.QueryPeer;
+import io.tidewater.base.peer.QueryPeers;
+import io.tidewater.base.peer.Standing.Duty;
+import io.tidewater.dialect.Execution;
+import io.tidewater.engine.QueryEngine;
+import io.tidewater.engine.admission.RunningQuery;
+import io.tidewater.engine.result.Answer;
+import io.tidewater.pgsql.settings.SettingDefinition;
+import io.tidewater.query.owner.Division;
+import io.tidewater.query.owner.OwnerCalls;
+import io.tidewater.query.owner.OwnerReply;
+import io.tidewater.query.owner.OwnerReply.Declined;
+import io.tidewater.query.owner.Owners;
+import io.tidewater.query.owner.TenantHash;
+import io.tidewater.query.owner.ThisNode;
+import io.tidewater.query.plan.BoundQuery;
+import io.tidewater.query.plan.DataErrors;
+import io.tidewater.query.plan.QueryPlan;
+import io.tidewater.query.plan.RunScope;
+import io.tidewater.query.route.JavaRuns;
+import io.tidewater.query.route.MaintainedAnswers;
+import io.tidewater.query.route.Router;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+
+/**
+ * Passes a tenant's run to its owner, and a rare, large one across tenants to the node that keeps its statement's shapes or is set aside for such runs.
+ * This node has by then chosen the position, checked the rights and bound the values, and it
+ * still confirms the position and sends the rows. So a session cannot tell where its rows were computed.
+ */
+public final class Forwarder {
+    /** A longer request would hold up the others on its connection. */
+    private static final int MOST_CHARACTERS = 256 << 10;
+
+    /** @param tenant empty if the owner is the statement's */
+    private record Destination(Optional<TenantHash> tenant, QueryPeer owner, RunInputs inputs) {}
+
+    /** @param told the nodes that have been sent its definition */
+    private record SentPlan(HashCode digest, Set<QueryPeer> told) {}
+
+    private record RunKind(int sql, int sizeKey) {
+        static RunKind of(BoundQuery query) {
+            return new RunKind(query.plan().sql().hashCode(), query.sizeKey());
+        }
+    }
+
+    private final QueryPeers peers;
+    private final ThisNode self;
+    private final Environment environment;
+    private final Division division;
+    private final Owners owners;
+    private final OwnerCalls calls;
+    private final QueryEngine engine;
+    private final MaintainedAnswers maintained;
+    private final List<SettingDefinition> routeSettings;
+    private final RareStatements rare = new RareStatements();
+    private final long largeRows;
+    private final Counter answered;
+    private final Counter declined;
+    private final Map<QueryPlan, SentPlan> sent = new MapMaker().weakKeys().makeMap();
+    private final Cache<RunKind, Boolean> largeResults = Caffeine.newBuilder()
+            .executor(Runnable::run)
+            .maximumSize(4096)
+            .expireAfterWrite(Duration.ofMinutes(10))
+            .build();
+
+    public Forwarder(
+            NodeContext context,
+            QueryPeers peers,
+            ThisNode self,
+            Division division,
+            QueryEngine engine,
+            MaintainedAnswers maintained) {
+        this.peers = peers;
+        this.self = self;
+        this.division = division;
+        this.engine = engine;
+        this.maintained = maintained;
+        environment = context.environment();
+        owners = new Owners(self, peers, environment);
+        calls = new OwnerCalls(owners, environment, context.metrics());
+        largeRows = context.get(Settings.QUERY_SPREAD_ROWS);
+        routeSettings = Router.settings(context);
+        answered = context.metrics().counter("owner_answers");
+        declined = context.metrics().counter("owner_declines");
+    }
+
+    /** What a run must be bound with if it is to be passed on. */
+    public Execution noting(Execution session) {
+        return peers.connected().isEmpty() || !division.isInForce() ? session : new RunInputs(session);
+    }
+
+    /** Empty if this node is to compute it. */
+    public Optional<Answer> answer(SessionRun run) {
+        BoundQuery query = run.query();
+        Destination to = destinationOf(query).or(() -> ownerOfStatement(query)).orElse(null);
+        if (to == null || (to.owner.standing().duty() != Duty.ANALYSES && goesToShapeHere(query))) {
+            return Optional.empty();
+        } else if (to.owner.equals(self)) {
+            division.noteComputed(query.requests());
+            return Optional.empty();
+        }
+        return fitsMessages(to, query) ? ask(to, run) : Optional.empty();
+    }
+
+    /** For EXPLAIN. Empty also where it would tell of hidden rows. */
+    public Optional<String> ownerOf(BoundQuery query) {
+        if (query.plan().translation().hidesRows() && division.looksUpTenant(query.requests())) {
+            return Optional.empty();
+        }
+        return destinationOf(query).map(to -> to.owner.name() + (to.owner.equals(self) ? ", this node" : ""));
+    }
+
+    /** Empty if only this node can compute it. */
+    private static Optional<RunInputs> inputsOf(BoundQuery query) {
+        return query.execution() instanceof RunInputs inputs
+                        && !inputs.hasActed()
+                        && query.plan().isRepeatable()
+                ? Optional.of(inputs)
+                : Optional.empty();
+    }
+
+    private Optional<Destination> destinationOf(BoundQuery query) {
+        return inputsOf(query)
+                .flatMap(inputs -> division.tenantOf(query.requests(), query.scope()::snapshot, query.running())
+                        .map(tenant -> new Destination(Optional.of(tenant), owners.first(tenant), inputs)));
+    }
+
+    /** There the runs of all nodes pay for one shape, or hold up no dashboards. */
+    private Optional<Destination> ownerOfStatement(BoundQuery query) {
+        return inputsOf(query)
+                .filter(_ -> switch (rare.noteRun(query.plan().form(), environment.nanoTime())) {
+                            case NEW -> self.standing().duty() == Duty.DASHBOARDS;
+                            case RARE ->
+                                self.standing().duty() == Duty.DASHBOARDS
+                                        || maintained.formOf(query).isPresent();
+                            case COMMON -> false;
+                        }
+                        && mayBeLarge(query))
+                .map(inputs -> new Destination(
+                        Optional.empty(),
+                        owners.ofStatement(new TenantHash(query.plan().sql().hashCode())),
+                        inputs));
+    }
+
+    private boolean mayBeLarge(BoundQuery query) {
+        return query.requests().stream()
+                        .mapToLong(request ->
+                                query.scope().snapshot().plan(request).rows())
+                        .sum()
+                >= largeRows;
+    }
+
+    /** A small run would pass the shape by, and load its tenant. */
+    private boolean goesToShapeHere(BoundQuery query) {
+        return maintained.hasAnswer(query)
+                && (JavaRuns.compiled(query).isEmpty() || !query.plan().sizes().isLikelySmall(query.sizeKey()));
+    }
+
+    private boolean fitsMessages(Destination to, BoundQuery query) {
+        return query.plan().sql().length() + to.inputs.characters() <= MOST_CHARACTERS
+                && (largeResults.estimatedSize() == 0 || largeResults.getIfPresent(RunKind.of(query)) == null);
+    }
+
+    private Optional<Answer> ask(Destination to, SessionRun run) {
+        RunningQuery running = run.query().running();
+        OwnerCalls.Request request = (node, whole) -> request(run, to.inputs, node, whole);
+        OwnerReply reply = running.whileForwarded(() -> to.tenant
+                .map(tenant -> calls.ask(to.owner, tenant, request, running))
+                .orElseGet(() -> calls.askOnly(to.owner, request, running)));
+        return switch (reply) {
+            case OwnerReply.Rows(var rows, long workNanos, boolean small) -> {
+                answered.increment();
+                running.noteWorkOfOwner(workNanos, small);
+                yield Optional.of(engine.open(rows, running));
+            }
+            case OwnerReply.Failure(var error) ->
+                throw DataErrors.judged(error, run.query().plan());
+            case Declined reason -> {
+                if (reason == Declined.POSITION_PASSED) {
+                    run.query().scope().moveOn();
+                } else if (reason == Declined.TOO_LARGE) {
+                    largeResults.put(RunKind.of(run.query()), true);
+                }
+                declined.increment();
+                yield Optional.empty();
+            }
+        };
+    }
+
+    private byte[] request(SessionRun run, RunInputs inputs, QueryPeer node, boolean whole) {
+        BoundQuery query = run.query();
+        SentPlan plan = sent.computeIfAbsent(
+                query.plan(),
+                _ -> new SentPlan(
+                        Hashing.sha256().hashString(run.definition(), UTF_8),
+                        Collections.newSetFromMap(
+                                new MapMaker().concurrencyLevel(1).weakKeys().makeMap())));
+        boolean isNew = !plan.told.contains(node) && plan.told.add(node);
+        return new ForwardedRun(
+                        plan.digest,
+                        isNew || whole ? Optional.of(run.definition()) : Optional.empty(),
+                        whole ? Optional.of(run.meaning().rights().access().attributes()) : Optional.empty(),
+                        query.scope().snapshot().stamp(),
+                        run.mayMove(),
+                        query.running().tenant(),
+                        query.running().traffic(),
+                        changedRouteSettings(query.scope(), node.standing().duty() == Duty.ANALYSES),
+                        inputs)
+                .encode();
+    }
+
+    private Map<String, String> changedRouteSettings(RunScope scope, boolean isAnalysis) {
+        Map<String, String> changed = new HashMap<>();
+        if (isAnalysis) {
+            changed.put(ForwardedRun.TIMEOUT, scope.settings().get(ForwardedRun.TIMEOUT));
+        }
+        for (SettingDefinition setting : routeSettings) {
+            String value = scope.settings().get(setting.name());
+            if (!value.equals(setting.defaultValue())) {
+                changed.put(setting.name(), value);
+            }
+        }
+        return changed;
+    }
+}

@@ -1,0 +1,97 @@
+package io.tidewater.query.forward;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.google.common.hash.HashCode;
+import io.tidewater.base.Json;
+import io.tidewater.follow.Database;
+import io.tidewater.query.plan.QueryPlan;
+import io.tidewater.query.plan.RecurringCache;
+import io.tidewater.query.plan.Translations;
+import io.tidewater.query.plan.Translations.Translated;
+import io.tidewater.query.system.RelationNamespace;
+import io.tidewater.query.view.OwnObjects;
+import io.tidewater.scan.snapshot.Snapshot;
+import io.tidewater.table.access.NewestAccess;
+import io.tidewater.table.access.SourceAccess;
+import java.util.Optional;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** The plans that peers have defined, by digest. A run of a known one is neither parsed nor translated here. */
+public final class PeerPlans {
+    private static final int MOST_CHARACTERS = 16 << 20;
+
+    private final Translations translations;
+    private final NewestAccess ownAccess;
+    private final Supplier<OwnObjects> views;
+    private final Cache<HashCode, Defined> plans = Caffeine.newBuilder()
+            .executor(Runnable::run)
+            .maximumWeight(MOST_CHARACTERS)
+            .<HashCode, Defined>weigher((_, plan) -> plan.characters)
+            .expireAfterAccess(RecurringCache.LIFETIME)
+            .softValues()
+            .build();
+
+    /** By digest, for as long as a plan has them. */
+    private final Cache<String, SourceAccess> records =
+            Caffeine.newBuilder().executor(Runnable::run).weakValues().build();
+
+    public PeerPlans(Translations translations, NewestAccess ownAccess, Supplier<OwnObjects> views) {
+        this.views = views;
+        this.translations = translations;
+        this.ownAccess = ownAccess;
+    }
+
+    /** Empty if the peer must send more. */
+    Optional<Defined> of(ForwardedRun run) {
+        return Optional.ofNullable(plans.getIfPresent(run.plan()))
+                .or(() -> run.definition().flatMap(text -> define(run, text)));
+    }
+
+    private Optional<Defined> define(ForwardedRun run, String text) {
+        PlanDefinition definition = Json.parse(text.getBytes(UTF_8), PlanDefinition.class);
+        // With this node's own object, the plan is the one that its own sessions have.
+        return ownAccess
+                .now()
+                .filter(own -> own.digest().equals(definition.access()))
+                .or(() -> Optional.ofNullable(records.getIfPresent(definition.access())))
+                .or(() -> run.access().map(SourceAccess::of))
+                .map(record -> {
+                    records.put(definition.access(), record);
+                    return plans.get(run.plan(), _ -> new Defined(definition, record, text.length()));
+                });
+    }
+
+    final class Defined {
+        private final PlanDefinition definition;
+        private final SourceAccess record;
+        private final int characters;
+        private volatile @Nullable Translated last;
+
+        private Defined(PlanDefinition definition, SourceAccess record, int characters) {
+            this.definition = definition;
+            this.record = record;
+            this.characters = characters;
+        }
+
+        Database database() {
+            return definition.database().equals("applied") ? Database.APPLIED : Database.LIVE;
+        }
+
+        /** Empty if the plan comes out otherwise here. */
+        Optional<QueryPlan> at(Snapshot snapshot) {
+            Translated known = last;
+            RelationNamespace namespace = translations.namespace(snapshot, views.get());
+            if (known != null && known.plan().namespace().equals(namespace)) {
+                translations.keep(known);
+                return Optional.of(known.plan());
+            }
+            Optional<Translated> made = definition.translate(translations, namespace, snapshot, record);
+            last = made.orElse(null);
+            return made.map(Translated::plan);
+        }
+    }
+}

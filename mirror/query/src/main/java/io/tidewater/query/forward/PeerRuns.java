@@ -1,0 +1,239 @@
+package io.tidewater.query.forward;
+
+import static java.util.Objects.requireNonNull;
+
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.github.benmanes.caffeine.cache.LoadingCache;
+import com.google.common.base.Ascii;
+import io.micrometer.core.instrument.Counter;
+import io.tidewater.base.ClusterConfig;
+import io.tidewater.base.Environment;
+import io.tidewater.base.NodeContext;
+import io.tidewater.base.Work;
+import io.tidewater.base.peer.IncomingCall;
+import io.tidewater.dialect.Relation;
+import io.tidewater.engine.QueryEngine;
+import io.tidewater.engine.admission.RunningQuery;
+import io.tidewater.engine.result.Answer;
+import io.tidewater.engine.result.HeldRows;
+import io.tidewater.follow.Database;
+import io.tidewater.follow.Mirror;
+import io.tidewater.pgsql.PgException;
+import io.tidewater.pgsql.SqlState;
+import io.tidewater.pgsql.settings.SessionSettings;
+import io.tidewater.query.owner.Division;
+import io.tidewater.query.owner.OwnerReply;
+import io.tidewater.query.owner.OwnerReply.Declined;
+import io.tidewater.query.plan.BoundQuery;
+import io.tidewater.query.plan.QueryPlan;
+import io.tidewater.query.plan.RunScope;
+import io.tidewater.query.route.Router;
+import io.tidewater.query.system.SystemRows;
+import io.tidewater.query.system.WantedRows;
+import io.tidewater.scan.Batch;
+import io.tidewater.scan.Cancellation;
+import io.tidewater.scan.ReadException;
+import io.tidewater.scan.snapshot.Snapshot;
+import io.tidewater.table.vector.BytesVector;
+import io.tidewater.table.vector.ColumnVector;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The other end of a {@link Forwarder}. A run takes the same routes and places as one of this node's sessions, and goes no further. */
+public final class PeerRuns {
+    private static final Logger LOG = LoggerFactory.getLogger(PeerRuns.class);
+    private static final int MOST_RESULT_BYTES = 2 << 20;
+    private static final long CATCH_UP_NANOS = Duration.ofMillis(100).toNanos();
+
+    /** The asking node would take far longer, and hold up its dashboards meanwhile. */
+    private static final long ANALYSIS_CATCH_UP_NANOS = Duration.ofSeconds(5).toNanos();
+
+    private static final class MovingOn extends RuntimeException {
+        private static final long serialVersionUID = 1;
+
+        MovingOn() {
+            super(null, null, false, false);
+        }
+    }
+
+    private final Mirror mirror;
+    private final Router router;
+    private final PeerPlans plans;
+    private final Division division;
+    private final Environment environment;
+    private final Counter runs;
+    /** Nothing changes these, so threads can share them. */
+    private final LoadingCache<Map<String, String>, SessionSettings> settings;
+
+    public PeerRuns(NodeContext context, Mirror mirror, Router router, PeerPlans plans, Division division) {
+        this.division = division;
+        this.mirror = mirror;
+        this.router = router;
+        this.plans = plans;
+        environment = context.environment();
+        runs = context.metrics().counter("runs_for_peers");
+        settings = Caffeine.newBuilder()
+                .executor(Runnable::run)
+                .maximumSize(16)
+                .build(changed -> new SessionSettings(Router.settings(context), changed));
+    }
+
+    public byte[] answer(IncomingCall call) {
+        runs.increment();
+        Cancellation caller = () -> {
+            if (call.isCancelled()) {
+                throw new PgException(SqlState.QUERY_CANCELED, "the asking node has given up");
+            }
+        };
+        try {
+            return QueryEngine.work(
+                    caller,
+                    () -> reply(ForwardedRun.decode(call.request()), caller).encode());
+        } catch (MovingOn _) {
+            return Declined.POSITION_PASSED.encode();
+        } catch (RuntimeException e) {
+            LOG.debug("A peer's run has failed", e);
+            return (e instanceof PgException error && isForClient(error)
+                            ? new OwnerReply.Failure(error)
+                            : Declined.UNABLE)
+                    .encode();
+        }
+    }
+
+    /** The rows cause these, apart from the last. Work that is refused for overload would cost a node without its rows even more. */
+    private static boolean isForClient(PgException error) {
+        String code = error.code();
+        return code.equals(error.state().code())
+                && (code.startsWith("21") || code.startsWith("22") || error.state() == SqlState.INSUFFICIENT_RESOURCES);
+    }
+
+    private OwnerReply reply(ForwardedRun run, Cancellation caller) {
+        PeerPlans.Defined defined = plans.of(run).orElse(null);
+        if (defined == null) {
+            return Declined.UNKNOWN_PLAN;
+        }
+        Optional<Snapshot> snapshot;
+        try {
+            snapshot = mirror.at(defined.database(), run.stamp(), caller.and(catchUpLimit(run)));
+        } catch (ReadException _) {
+            return Declined.UNAVAILABLE;
+        }
+        return snapshot.flatMap(at ->
+                        defined.at(at).map(plan -> compute(plan, new Scope(run, defined.database(), at), caller)))
+                .orElse(Declined.UNABLE);
+    }
+
+    private Cancellation catchUpLimit(ForwardedRun run) {
+        long limit = run.isAnalysis() ? ANALYSIS_CATCH_UP_NANOS : CATCH_UP_NANOS;
+        long start = environment.nanoTime();
+        return () -> {
+            if (environment.nanoTime() - start > limit) {
+                throw new ReadException(ReadException.Reason.UNAVAILABLE, "this query node is behind its peer");
+            }
+        };
+    }
+
+    private OwnerReply compute(QueryPlan plan, Scope scope, Cancellation caller) {
+        var running = new RunningQuery(scope.run.account(), scope.run.traffic(), caller);
+        long before = running.workNanos();
+        var query = new BoundQuery(plan, scope, scope.run.inputs(), running);
+        division.noteComputed(query.requests());
+        try (Answer answer = router.answer(query)) {
+            List<Batch> batches = new ArrayList<>();
+            long bytes = 0;
+            for (Batch batch; (batch = answer.next()) != null; ) {
+                batches.add(batch);
+                for (ColumnVector column : batch.columns()) {
+                    bytes += plainBytes(column);
+                }
+                if (bytes > MOST_RESULT_BYTES) {
+                    return Declined.TOO_LARGE;
+                }
+            }
+            Work.charge(2 * bytes);
+            return new OwnerReply.Rows(
+                    new HeldRows(answer.types(), batches, (int) bytes),
+                    running.workNanos() - before,
+                    running.hasProvedSmall());
+        }
+    }
+
+    /** With each row's string written out, however many share it here. */
+    private static long plainBytes(ColumnVector column) {
+        long bytes = (long) Long.BYTES * column.size();
+        if (column instanceof BytesVector strings) {
+            for (int row = 0; row < strings.size(); row++) {
+                bytes += strings.isNull(row) ? 0 : strings.length(row);
+            }
+        }
+        return bytes;
+    }
+
+    private final class Scope implements RunScope {
+        private final ForwardedRun run;
+        private final Database database;
+        private final Snapshot snapshot;
+        private final SessionSettings session;
+        private final Map<Relation.Table, SystemRows> supplied = new HashMap<>();
+
+        Scope(ForwardedRun run, Database database, Snapshot snapshot) {
+            this.run = run;
+            this.database = database;
+            this.snapshot = snapshot;
+            session = settings.get(run.settings());
+        }
+
+        @Override
+        public String database() {
+            return Ascii.toLowerCase(database.name());
+        }
+
+        @Override
+        public Snapshot snapshot() {
+            return snapshot;
+        }
+
+        @Override
+        public boolean isOwner() {
+            return run.account().user().equals(ClusterConfig.OWNER);
+        }
+
+        @Override
+        public Snapshot snapshotIfRead() {
+            return snapshot;
+        }
+
+        @Override
+        public void moveOn() {
+            if (run.mayMove()) {
+                throw new MovingOn();
+            }
+        }
+
+        @Override
+        public SessionSettings settings() {
+            return session;
+        }
+
+        @Override
+        public long maxJavaRows() {
+            return router.maxJavaRows();
+        }
+
+        @Override
+        public SystemRows rowsOf(Relation.Table table, WantedRows wanted) {
+            return requireNonNull(supplied.get(table), "Only the asking node can read a system table");
+        }
+
+        @Override
+        public void supply(Relation.Table table, SystemRows rows) {
+            supplied.put(table, rows);
+        }
+    }
+}

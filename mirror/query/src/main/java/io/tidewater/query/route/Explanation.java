@@ -1,0 +1,193 @@
+package io.tidewater.query.route;
+
+import static java.util.stream.Collectors.joining;
+
+import com.google.common.collect.ImmutableMap;
+import io.tidewater.base.Json;
+import io.tidewater.dialect.Binding;
+import io.tidewater.dialect.Relation;
+import io.tidewater.dialect.ScanPlan;
+import io.tidewater.dialect.Translation;
+import io.tidewater.pgsql.type.Field;
+import io.tidewater.pgsql.type.PgType;
+import io.tidewater.pgsql.type.RowWriter;
+import io.tidewater.pgwire.server.Result;
+import io.tidewater.query.plan.BoundQuery;
+import io.tidewater.query.session.Command;
+import io.tidewater.scan.Scan;
+import io.tidewater.scan.ScanCounts;
+import io.tidewater.scan.snapshot.Snapshot;
+import io.tidewater.table.filter.Filter;
+import io.tidewater.table.filter.TopN;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The answer to EXPLAIN: for each table, what was pushed down to its scan and what that let it skip. */
+public final class Explanation {
+
+    public record Measured(long rows, Duration time) {}
+
+    private final BoundQuery query;
+    private final List<String> lines = new ArrayList<>();
+
+    private Explanation(BoundQuery query) {
+        this.query = query;
+    }
+
+    public static List<Field> fields(Command.Explain options) {
+        return List.of(Field.of("QUERY PLAN", options.json() ? PgType.JSON : PgType.TEXT));
+    }
+
+    /** One node in PostgreSQL's form, which holds the lines of the text. */
+    private String asJson(@Nullable Measured measured) {
+        RoughCost.Estimate estimate = RoughCost.of(query);
+        var plan = ImmutableMap.of(
+                "Node Type",
+                "Result",
+                "Startup Cost",
+                0,
+                "Total Cost",
+                estimate.cost(),
+                "Plan Rows",
+                estimate.rows(),
+                "Plan Width",
+                estimate.width(),
+                "Details",
+                lines);
+        return Json.text(List.of(
+                measured == null
+                        ? Map.of("Plan", plan)
+                        : ImmutableMap.of(
+                                "Plan", plan, "Execution Time", measured.time().toNanos() / 1e6)));
+    }
+
+    /** @param measured null unless the query was run */
+    public static Result.Rows of(
+            BoundQuery query,
+            String database,
+            Router.Description route,
+            Optional<String> owner,
+            Command.Explain options,
+            @Nullable Measured measured) {
+        var explanation = new Explanation(query);
+        Snapshot snapshot = query.scope().snapshotIfRead();
+        String read = snapshot == null
+                ? "Node state"
+                : "Read of " + database + " at position " + snapshot.position().value();
+        explanation.add(read + "  " + RoughCost.of(query));
+        query.plan().translation().scans().forEach(scan -> explanation.describe(scan, measured != null));
+        owner.ifPresent(text -> explanation.add("Tenant's owner: " + text));
+        if (explanation.hidesRows()) {
+            explanation.add("Counts and route: not shown, since they would tell of hidden rows");
+        } else {
+            explanation.add("Route: " + route.route());
+            explanation.add("Maintained: " + route.maintained());
+        }
+        if (options.verbose()) {
+            explanation.add("Shared as: " + query.plan().sql().strip());
+            query.plan().partForDuckDb().ifPresent(part -> explanation.add("Java cannot run: " + part));
+            explanation.add("Engine SQL: " + explanation.engineSql());
+        }
+        if (measured != null) {
+            explanation.add("Result rows: " + measured.rows());
+            explanation.add(String.format(
+                    Locale.ROOT, "Execution Time: %.3f ms", measured.time().toNanos() / 1e6));
+        }
+        return rows(options.json() ? List.of(explanation.asJson(measured)) : explanation.lines);
+    }
+
+    public static Result.Rows rows(List<String> all) {
+        Iterator<String> lines = all.iterator();
+        return new Result.Rows() {
+            @Override
+            public boolean next(RowWriter row) {
+                boolean more = lines.hasNext();
+                if (more) {
+                    row.writeText(lines.next());
+                }
+                return more;
+            }
+
+            @Override
+            public Result.Done done(long rowsSent) {
+                return Result.Done.of("EXPLAIN");
+            }
+        };
+    }
+
+    private void describe(ScanPlan plan, boolean ran) {
+        Scan scan = query.scans().get(plan.index());
+        Relation.Table table = plan.table();
+        String estimate = hidesRows() ? "" : "  (estimated rows=%d)".formatted(scan.estimatedRows());
+        add("  ->  Scan on %s.%s%s".formatted(table.schema(), table.name(), estimate));
+        if (query.plan().requestIndex(plan.index()) < 0) {
+            return;
+        }
+        Binding.ScanBounds bounds = query.binding().scans().get(plan.index());
+        detail("Columns", plan.outputs().stream().map(output -> output.column().name()));
+        detail(
+                "Filters pushed down",
+                Filter.testedColumns(bounds.filter()).distinct().map(id -> name(table, id)));
+        detail("Joins pushed down", plan.semiJoins().stream().map(join -> {
+            Relation.Table other =
+                    query.plan().translation().scans().get(join.otherScan()).table();
+            return name(table, join.columnId()) + " = " + other.name() + "." + name(other, join.otherColumnId());
+        }));
+        TopN top = bounds.topN();
+        if (top != null) {
+            detail(
+                    "Limit pushed down",
+                    Stream.of(top.limit() + " by " + name(table, top.columnId()) + (top.descending() ? " DESC" : "")));
+        }
+        if (!hidesRows()) {
+            describe(scan.counts(), ran);
+        }
+    }
+
+    private String engineSql() {
+        Translation translation = query.plan().translation();
+        return translation.testsDomainChecks() && !query.scope().isOwner()
+                ? "not shown, since it holds the checks of a domain"
+                : translation.sql();
+    }
+
+    private boolean hidesRows() {
+        return query.plan().translation().hidesRows();
+    }
+
+    private void describe(ScanCounts counts, boolean ran) {
+        detail("Read through", counts.index().stream());
+        detail(
+                "Files",
+                Stream.of("total=%d pending=%d skipped=%d"
+                        .formatted(counts.files(), counts.pendingFiles(), counts.filesSkipped())));
+        String found = ran ? " replaced=%d returned=%d".formatted(counts.rowsMasked(), counts.rowsYielded()) : "";
+        detail("Rows", Stream.of("total=%d skipped=%d".formatted(counts.rows(), counts.rowsSkipped()) + found));
+    }
+
+    private void detail(String label, Stream<String> items) {
+        String text = items.collect(joining(", "));
+        if (!text.isEmpty()) {
+            add("        " + label + ": " + text);
+        }
+    }
+
+    private void add(String line) {
+        lines.add(line);
+    }
+
+    private static String name(Relation.Table table, int columnId) {
+        return table.columns().stream()
+                .filter(column -> column.id() == columnId)
+                .findFirst()
+                .orElseThrow()
+                .name();
+    }
+}

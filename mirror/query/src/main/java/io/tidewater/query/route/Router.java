@@ -1,0 +1,231 @@
+package io.tidewater.query.route;
+
+import io.micrometer.core.instrument.Counter;
+import io.tidewater.base.NodeContext;
+import io.tidewater.base.Settings;
+import io.tidewater.engine.Job;
+import io.tidewater.engine.Placement;
+import io.tidewater.engine.QueryEngine;
+import io.tidewater.engine.Spreading;
+import io.tidewater.engine.result.Answer;
+import io.tidewater.engine.result.HeldRows;
+import io.tidewater.engine.spread.SpreadScans;
+import io.tidewater.executor.operator.CompiledQuery;
+import io.tidewater.maintained.Statement;
+import io.tidewater.pgsql.PgException;
+import io.tidewater.pgsql.SqlState;
+import io.tidewater.pgsql.settings.SettingDefinition;
+import io.tidewater.query.plan.BoundQuery;
+import io.tidewater.query.plan.DataErrors;
+import io.tidewater.query.plan.FeedBounds;
+import io.tidewater.query.plan.QueryPlan;
+import io.tidewater.query.plan.RunSizes.Size;
+import io.tidewater.query.spread.SpreadQueries;
+import io.tidewater.query.spread.SpreadRun;
+import io.tidewater.query.spread.SpreadTotals;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Chooses each query's {@link Route} before any row is read, and sends it that way.
+ *
+ * <pre>
+ * runs like it have been small             Small        hands over if its scans say otherwise
+ * it has run before, and has a shape       Maintained   hands over while no state answers it
+ * runs like it have not been large         Middling     hands over if it proves large
+ * anything else                            DuckDb       spread over the query nodes, if that pays
+ * </pre>
+ *
+ * The first line that fits is taken. A query is handed over only to a later line, and before any of its rows has left.
+ */
+public final class Router {
+
+    /** What EXPLAIN says. */
+    public record Description(String route, String maintained) {}
+
+    private final QueryEngine engine;
+    private final JavaRuns java;
+    private final MaintainedAnswers maintained;
+    private final SpreadTotals totals;
+    private final SpreadQueries spread;
+    private final Counter duckDbRuns;
+    private final long maxJavaRows;
+
+    public Router(
+            NodeContext context,
+            QueryEngine engine,
+            MaintainedAnswers maintained,
+            SpreadScans scans,
+            SpreadQueries spread) {
+        this.engine = engine;
+        this.maintained = maintained;
+        totals = new SpreadTotals(context, scans, engine);
+        java = new JavaRuns(context, engine, new LoneStreams(spread, totals));
+        this.spread = spread;
+        duckDbRuns = context.metrics().counter("duckdb_runs");
+        maxJavaRows = context.get(Settings.QUERY_JAVA_ROWS);
+    }
+
+    /** The settings of a session that choose routes. They go along with a run to its tenant's owner. */
+    public static List<SettingDefinition> settings(NodeContext context) {
+        return List.of(JavaRuns.setting(context));
+    }
+
+    public long maxJavaRows() {
+        return maxJavaRows;
+    }
+
+    private Route route(BoundQuery query) {
+        return JavaRuns.compiled(query)
+                .filter(_ -> query.plan().sizes().triesAsSmall(query.sizeKey()))
+                .<Route>map(Route.Small::new)
+                .orElseGet(() -> routeOfManyRows(query));
+    }
+
+    private Route routeOfManyRows(BoundQuery query) {
+        return query.plan().sizes().isFirstRun()
+                ? routeOfScan(query)
+                : maintained.formOf(query).<Route>map(Route.Maintained::new).orElseGet(() -> routeOfScan(query));
+    }
+
+    private Route routeOfScan(BoundQuery query) {
+        return JavaRuns.compiled(query)
+                .filter(_ -> !query.plan().sizes().isLarge(query.sizeKey()))
+                .<Route>map(Route.Middling::new)
+                .orElseGet(Route.DuckDb::new);
+    }
+
+    public Answer answer(BoundQuery query) {
+        maintained.noteQuery();
+        try {
+            BoundQuery settled = settled(query);
+            return answer(settled, route(settled));
+        } catch (PgException e) {
+            throw DataErrors.judged(e, query.plan());
+        }
+    }
+
+    /** Computes first the few values that decide what its scans read. */
+    private BoundQuery settled(BoundQuery query) {
+        return query.plan()
+                .preliminaries()
+                .map(first -> first.settle(query, question -> answer(question, route(question))))
+                .orElseGet(() -> FeedBounds.settle(query, this::answerByScans));
+    }
+
+    private Answer answer(BoundQuery query, Route route) {
+        return switch (route) {
+            case Route.Small(var compiled) -> {
+                HeldRows rows = java.run(compiled, query, Size.SMALL, JavaRuns::gainsFromThreads);
+                yield rows != null ? engine.open(rows, query.running()) : answer(query, routeOfManyRows(query));
+            }
+            case Route.Maintained(var form) -> maintained.answer(form, query, () -> answer(query, routeOfScan(query)));
+            case Route.Middling(var compiled) -> inEither(query, compiled, true);
+            case Route.DuckDb _ -> byScans(query, () -> null, true);
+        };
+    }
+
+    /** For EXPLAIN ANALYZE, which counts what the scans do, whatever the query's route. */
+    public Answer answerByScans(BoundQuery query) {
+        BoundQuery settled = settled(query);
+        return JavaRuns.compiled(settled)
+                .map(compiled -> inEither(settled, compiled, false))
+                .orElseGet(() -> byScans(settled, () -> null, false));
+    }
+
+    /** Java answers some queries that fail in DuckDB. If it stood back only for DuckDB's threads, it has its turn after such a failure. */
+    private Answer inEither(BoundQuery query, CompiledQuery compiled, boolean mayAvoidScans) {
+        var stoodBack = new AtomicBoolean();
+        Predicate<BoundQuery> standsBack = planned -> {
+            stoodBack.set(JavaRuns.gainsFromThreads(planned));
+            return stoodBack.get();
+        };
+        try {
+            return byScans(query, () -> java.run(compiled, query, Size.MIDDLING, standsBack), mayAvoidScans);
+        } catch (PgException e) {
+            HeldRows rows = stoodBack.get() && dependsOnExecutor(e)
+                    ? java.run(compiled, query, Size.MIDDLING, _ -> false)
+                    : null;
+            if (rows == null) {
+                throw e;
+            }
+            return engine.open(rows, query.running());
+        }
+    }
+
+    /** A refusal, or an error in a value that another order of the conditions never computes. */
+    private static boolean dependsOnExecutor(PgException failure) {
+        return failure.state() == SqlState.FEATURE_NOT_SUPPORTED || DataErrors.include(failure);
+    }
+
+    /**
+     * DuckDB reads a longer prefix of a recursion for as long as the last was too short: see {@link QueryPlan#again}.
+     *
+     * @param first what Java tries first
+     * @param mayAvoidScans whether an earlier answer or other nodes may spare this node the scans
+     */
+    private Answer byScans(BoundQuery query, Supplier<@Nullable HeldRows> first, boolean mayAvoidScans) {
+        Job job = query.job(mayAvoidScans);
+        Supplier<@Nullable HeldRows> inJava = () -> beforeDuckDb(query, first, mayAvoidScans);
+        Spreading spreading = mayAvoidScans ? new SpreadRun(spread, query) : Spreading.NONE;
+        for (int failed = 1; ; failed++) {
+            try {
+                return failed == 1
+                        ? engine.run(job, query.running(), inJava, spreading)
+                        : engine.run(job, query.running());
+            } catch (PgException e) {
+                job = query.with(query.plan().again(e, failed).orElseThrow(() -> e))
+                        .job(false);
+            }
+        }
+    }
+
+    private @Nullable HeldRows beforeDuckDb(BoundQuery query, Supplier<@Nullable HeldRows> first, boolean maySpread) {
+        HeldRows rows = first.get();
+        if (rows == null && maySpread) {
+            rows = totals.answer(query).orElse(null);
+        }
+        if (rows == null) {
+            query.plan().sizes().noteUntried(query.sizeKey());
+            duckDbRuns.increment();
+        }
+        return rows;
+    }
+
+    /** Of a run now. It plans the query's scans, and counts as no run itself. */
+    public Description describe(BoundQuery query) {
+        Placement placement = engine.place(query.job(false), query.running());
+        Size size = JavaRuns.compiled(query)
+                .map(compiled -> java.expectedSize(compiled, query))
+                .orElse(Size.LARGE);
+        if (size == Size.SMALL && query.plan().sizes().isLikelySmall(query.sizeKey())) {
+            return new Description(
+                    "Java", Statement.Verdict.no("its rows are few").text());
+        }
+        Statement.Verdict shapes = maintained.explain(query);
+        Route route = maintained
+                .formOf(query)
+                .filter(_ -> shapes.answers())
+                .<Route>map(Route.Maintained::new)
+                .orElseGet(() -> routeOfScan(query));
+        String name = switch (route) {
+            case Route.Maintained _ -> "maintained";
+            case Route.Small _, Route.Middling _ -> size == Size.LARGE ? describeLarge(query, placement) : "Java";
+            case Route.DuckDb _ -> describeLarge(query, placement);
+        };
+        return new Description(name, shapes.text());
+    }
+
+    private String describeLarge(BoundQuery query, Placement placement) {
+        if (totals.suits(query)) {
+            return "totals on all query nodes";
+        }
+        var run = new SpreadRun(spread, query);
+        Optional<String> parts = placement == Placement.HEAVY || run.isExpected() ? run.describe() : Optional.empty();
+        return "DuckDB, " + parts.orElseGet(placement::toString);
+    }
+}

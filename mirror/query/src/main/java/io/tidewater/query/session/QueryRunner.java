@@ -1,0 +1,696 @@
+package io.tidewater.query.session;
+
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.tidewater.base.Environment;
+import io.tidewater.companion.CompanionSession;
+import io.tidewater.dialect.Actor;
+import io.tidewater.dialect.Catalog;
+import io.tidewater.dialect.Conventions;
+import io.tidewater.dialect.Execution;
+import io.tidewater.dialect.Relation;
+import io.tidewater.dialect.RowSignal;
+import io.tidewater.dialect.Translator;
+import io.tidewater.dialect.value.SourceEncoding;
+import io.tidewater.engine.Failures;
+import io.tidewater.engine.QueryEngine;
+import io.tidewater.engine.Tenant;
+import io.tidewater.engine.admission.RecentQueries;
+import io.tidewater.engine.admission.RunningQuery;
+import io.tidewater.engine.result.Answer;
+import io.tidewater.engine.result.AnswerRows;
+import io.tidewater.follow.Database;
+import io.tidewater.pgsql.PgException;
+import io.tidewater.pgsql.SqlState;
+import io.tidewater.pgsql.lexer.LiteralRules;
+import io.tidewater.pgsql.type.PgType;
+import io.tidewater.pgsql.type.Values;
+import io.tidewater.pgwire.server.Client;
+import io.tidewater.pgwire.server.Result;
+import io.tidewater.pgwire.server.TransactionStatus;
+import io.tidewater.query.access.SessionRights;
+import io.tidewater.query.activity.Sessions;
+import io.tidewater.query.activity.StatementRun;
+import io.tidewater.query.forward.SessionRun;
+import io.tidewater.query.plan.BoundQuery;
+import io.tidewater.query.plan.FeedBounds;
+import io.tidewater.query.plan.QueryPlan;
+import io.tidewater.query.plan.Translations.Translated;
+import io.tidewater.query.route.Explanation;
+import io.tidewater.query.session.PreparedQuery.Reading;
+import io.tidewater.query.setting.SessionConventions;
+import io.tidewater.query.setting.SessionConventions.Meaning;
+import io.tidewater.query.setting.SettingsRead;
+import io.tidewater.query.system.PrivilegeRows;
+import io.tidewater.query.system.RelationNamespace;
+import io.tidewater.query.system.SearchPath;
+import io.tidewater.query.system.SourceIdentifiers;
+import io.tidewater.query.warm.Workload;
+import io.tidewater.scan.ReadException;
+import io.tidewater.scan.snapshot.Snapshot;
+import io.tidewater.table.access.Rights;
+import io.tidewater.table.access.SourceAccess;
+import io.tidewater.table.schema.Description;
+import io.tidewater.table.schema.SourceFunction;
+import io.tidewater.table.schema.SourceServer;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.IntFunction;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Takes one session's queries through their steps: find the position, translate, check grants, bind and compute. */
+public final class QueryRunner implements AutoCloseable {
+    private static final int BYTES_PER_ARRAY_CHARACTER = 48;
+
+    /** The names in a query about nodes have come to mean tables. */
+    private static final class NeedsPosition extends RuntimeException {
+        private static final long serialVersionUID = 1;
+
+        NeedsPosition() {
+            super(null, null, false, false);
+        }
+    }
+
+    private record Context(Meaning meaning, RelationNamespace namespace, Translator.Request blank) {}
+
+    /**
+     * Where a statement stands that the companion runs.
+     *
+     * @param describe throws as preparing a query would
+     * @param check throws if the statement should stop
+     */
+    public record Standpoint(
+            Snapshot snapshot,
+            RelationNamespace namespace,
+            Meaning meaning,
+            Instant transactionStart,
+            Instant statementStart,
+            Consumer<String> describe,
+            Consumer<SourceFunction> requireCoexistence,
+            Consumer<Relation.SourceView> requireViewCoexistence,
+            Runnable check) {}
+
+    private final Shared shared;
+    private final Environment environment;
+    private final Client client;
+    private final SessionReads reads;
+    private final SessionViews views;
+    private final CompanionSession companion;
+    private final SessionConventions conventions;
+    private final DescriptionGate description;
+    private final SessionRights rights;
+    private final Coexistence coexistence;
+    private final Sessions.Entry activity;
+    private final RecentQueries recent;
+    private final SessionTenants tenants;
+    private Instant messageArrival = Instant.EPOCH;
+    private Instant transactionStart = Instant.EPOCH;
+    private long transactions;
+    private @Nullable Context context;
+
+    QueryRunner(Shared shared, Client client, SessionReads reads, SessionViews views, CompanionSession companion) {
+        this.companion = companion;
+        this.views = views;
+        this.shared = shared;
+        this.client = client;
+        this.reads = reads;
+        environment = shared.context().environment();
+        tenants = new SessionTenants(client);
+        recent = new RecentQueries(environment.nanoTime());
+        rights = new SessionRights(shared.users(), client, environment, reads::checkWanted);
+        conventions = new SessionConventions(
+                client, Description.isAwaited(shared.context().config()), rights::startingSettings);
+        coexistence = new Coexistence(shared, client.user(), reads, views);
+        description = new DescriptionGate(shared.context(), reads);
+        description.awaitFirstSnapshot(client.user());
+        reads.latest().ifPresent(this::follow);
+        rights.checkLogin();
+        activity = shared.activity().sessions().register(client, environment.now(), rights.connectionLimit());
+    }
+
+    void noteMessage() {
+        views.noteMessage();
+        messageArrival = environment.now();
+    }
+
+    void noteTransaction() {
+        transactionStart = messageArrival;
+        transactions++;
+    }
+
+    void noteStatement(String sql) {
+        activity.began(sql, messageArrival, transactionStart);
+    }
+
+    void noteIdle(TransactionStatus status) {
+        activity.idles(status, environment.now(), transactionStart);
+    }
+
+    void endTransaction() {
+        activity.finished();
+    }
+
+    void settleDefaults() {
+        follow(described(reads.latest()));
+    }
+
+    /** For a call that takes no read. */
+    void requireBuiltIn(String name) {
+        if (rights.access(Optional.empty())
+                .filter(it -> !it.revokedBuiltIns(name).isEmpty())
+                .isPresent()) {
+            RelationNamespace.EMPTY
+                    .catalog(client.database(), SearchPath.EMPTY, rights.at(Optional.empty()), true)
+                    .requireBuiltIn(name, Actor.SESSION);
+        }
+    }
+
+    SourceServer sourceServer() {
+        return SourceServer.of(described(reads.latest()).database());
+    }
+
+    private Snapshot described(Optional<Snapshot> atHand) {
+        return atHand.filter(it -> !description.holdsBack(it, "")).orElseGet(() -> description.await(""));
+    }
+
+    public PreparedQuery prepare(String statement, String query, List<PgType> declaredTypes) {
+        StatementRun refused = shared.activity().begin(client, statement);
+        try {
+            return patiently(() -> {
+                PreparedQuery prepared = describe(statement, query, declaredTypes);
+                return catchUpWithViews(prepared) ? describe(statement, query, declaredTypes) : prepared;
+            });
+        } catch (RuntimeException e) {
+            refused.failed(e);
+            refused.end(0);
+            throw e;
+        }
+    }
+
+    private <T> T patiently(Supplier<T> step) {
+        return rights.patiently(() -> views.patiently(step));
+    }
+
+    @CanIgnoreReturnValue
+    private boolean catchUpWithViews(PreparedQuery query) {
+        return views.catchUpFor(
+                query.reading().translated().plan(),
+                conventions.meaning().rights().grants());
+    }
+
+    /** Describes a query from the schemas at hand. Only if that fails does it wait to learn whether they are current. */
+    private PreparedQuery describe(String statement, String query, List<PgType> declaredTypes) {
+        Optional<Snapshot> likely = reads.likely();
+        List<Integer> oids = PreparedQuery.oids(declaredTypes);
+        try {
+            var prepared =
+                    new PreparedQuery(statement, query, declaredTypes, read(enter(likely), query, oids), transactions);
+            if (prepared.readsOnlyNodeState()
+                    || (reads.latest().isPresent()
+                            && likely.filter(it -> description.holdsBack(it, query))
+                                    .isEmpty())) {
+                authorize(prepared.reading().translated().plan());
+                return prepared;
+            }
+        } catch (PgException e) {
+            if (e.state() == SqlState.SYNTAX_ERROR) {
+                throw e;
+            }
+        }
+        Reading reading = read(enter(Optional.of(description.await(query))), query, oids);
+        authorize(reading.translated().plan());
+        return new PreparedQuery(statement, query, declaredTypes, reading, transactions);
+    }
+
+    LiteralRules literalRules() {
+        SourceServer server = SourceServer.of(described(reads.likely()).database());
+        SourceEncoding encoding = SourceEncoding.named(server.encoding());
+        return new LiteralRules(
+                server.version(),
+                encoding.isUtf8() ? Optional.empty() : Optional.of(encoding::text),
+                SourceIdentifiers.rulesOf(server));
+    }
+
+    /** Fixes the position of a transaction that is one read. */
+    void fixSnapshot(PreparedQuery query) {
+        if (!query.readsOnlyNodeState()) {
+            var _ = reads.onBehalfOf(query, () -> {
+                reads.pin();
+                return true;
+            });
+        }
+    }
+
+    QueryRows run(PreparedQuery query, Values parameters) {
+        return run(query, parameters, _ -> {});
+    }
+
+    /** Runs one of the queries that make up a statement. It must give what the rights would with which that began. */
+    public QueryRows runAsPart(Standpoint of, PreparedQuery query, Values parameters) {
+        return run(query, parameters, bound -> {
+            FeedBounds.requireOwnStart(bound);
+            requireSameUnder(of.meaning().rights(), conventions.meaning(), query, bound.plan());
+        });
+    }
+
+    /** @param check may refuse it, once it is bound */
+    private QueryRows run(PreparedQuery query, Values parameters, Consumer<BoundQuery> check) {
+        StatementRun record = shared.activity().begin(client, query.statement());
+        QueryRows rows = execute(
+                query,
+                parameters,
+                true,
+                record,
+                run -> {
+                    check.accept(run.query());
+                    return compute(run, fetchCheck(query, run.query()), record);
+                },
+                discarded -> discarded.rows().close());
+        query.ranWith(rows.fields());
+        return rows;
+    }
+
+    /** Computes a result anew at its position, with the values that its settings have now. Its role and its names must be as they were. */
+    QueryRows runAgain(PreparedQuery query, Values parameters, QueryRows.Origin first) {
+        if (first.settings().wouldReadOtherwise()
+                || !conventions.meaning().equals(first.meaning())
+                || !first.namespace().own().areOf(views.seen())) {
+            throw SettingsRead.changed();
+        }
+        return first.snapshot() == null
+                ? run(query, parameters)
+                : reads.again(first.snapshot(), first.sinceNanos(), () -> run(query, parameters));
+    }
+
+    void announce(PreparedQuery query, QueryRows.Origin origin) {
+        if (origin.snapshot() != null && !query.looksUpTypes()) {
+            reads.reportAgain(origin.snapshot().position().value());
+        }
+    }
+
+    Result explain(PreparedQuery query, Values parameters, Command.Explain options) {
+        StatementRun record = shared.activity().begin(client, query.statement());
+        try {
+            return execute(
+                    query, parameters, options.analyze(), record, run -> explain(run, options), Result.Rows::close);
+        } finally {
+            record.end(0);
+            activity.finished();
+        }
+    }
+
+    /** @param isRead whether the work runs the statement. The queries that it runs for that then all have one position. */
+    public <T> T atOnePosition(String statement, boolean isRead, Function<Standpoint, T> work) {
+        long startNanos = environment.nanoTime();
+        var running = new RunningQuery(client.user(), reads::checkWanted);
+        Runnable check = () -> {
+            activity.started(running); // Each of those queries has taken its place there.
+            reads.checkWanted();
+            reads.checkAge(startNanos);
+        };
+        Supplier<T> attempt = () -> patiently(() -> {
+            Snapshot snapshot = description.await(statement);
+            RelationNamespace namespace = enter(Optional.of(snapshot));
+            if (isRead) {
+                conventions.noteRead();
+            }
+            Consumer<String> describe = query ->
+                    authorize(read(namespace, query, List.of()).translated().plan());
+            return work.apply(new Standpoint(
+                    snapshot,
+                    namespace,
+                    conventions.meaning(),
+                    transactionStart,
+                    messageArrival,
+                    describe,
+                    function -> coexistence.require(
+                            function, namespace, conventions.meaning().rights(), snapshot),
+                    view -> coexistence.require(
+                            view, namespace, conventions.meaning().rights(), snapshot),
+                    check));
+        });
+        try {
+            if (isRead && rights.dependOnSource()) {
+                reads.catchUpWithLive();
+            }
+            return isRead ? reads.asOneRead(attempt) : attempt.get();
+        } finally {
+            activity.finished();
+        }
+    }
+
+    @Override
+    public void close() {
+        activity.close();
+    }
+
+    private <T> T execute(
+            PreparedQuery query,
+            Values parameters,
+            boolean runs,
+            StatementRun record,
+            Function<SessionRun, T> action,
+            Consumer<T> discard) {
+        long startNanos = environment.nanoTime();
+        QueryPlan expected = query.reading().translated().plan();
+        Tenant tenant = tenants.of(expected);
+        record.runs(expected.form(), tenant, parameters);
+        var running = new RunningQuery(tenant, recent.traffic(), () -> {
+            reads.checkWanted();
+            reads.checkAge(startNanos);
+        });
+        activity.started(running);
+        var signals = new RowSignals(shared, client);
+        Function<@Nullable Snapshot, T> work = snapshot -> QueryEngine.work(reads::checkWanted, () -> {
+            if (snapshot != null) {
+                description.check(snapshot, query.query());
+            }
+            Optional<Snapshot> defining = Optional.ofNullable(snapshot).or(reads::likely);
+            Translated translated = current(enter(defining), query);
+            QueryPlan plan = translated.plan();
+            if (snapshot == null && !plan.readsOnlyNodeState()) {
+                throw new NeedsPosition();
+            }
+            IntFunction<@Nullable String> values = translated.values(parameters);
+            var scope = new StatementScope(
+                    shared,
+                    client,
+                    authorize(plan),
+                    plan.namespace(),
+                    () -> conventions.meaning().path(),
+                    companion.temporaryRelations(),
+                    snapshot,
+                    reads);
+            defining.ifPresent(at -> coexistence.require(
+                    plan,
+                    conventions.meaning().rights(),
+                    at,
+                    others -> isSameUnder(others, conventions.meaning(), query, plan)));
+            long workNanos = environment.nanoTime();
+            Execution execution = scope.execution(values, transactionStart, messageArrival, runs);
+            // A rehearsal is to warm this node.
+            var bound = new BoundQuery(
+                    plan,
+                    scope,
+                    Workload.isRehearsal(client)
+                            ? execution
+                            : shared.forwarder().noting(execution),
+                    running);
+            if (snapshot != null && reads.readsPast()) {
+                PastRules.check(
+                        bound,
+                        authorize(plan),
+                        snapshot,
+                        shared.mirror().latest(Database.LIVE).orElseThrow());
+            } else if (snapshot != null && reads.readsApplied() && bound.readsFeed()) {
+                PastRules.checkFields(
+                        bound, snapshot, shared.mirror().latest(Database.LIVE).orElseThrow());
+            }
+            if (snapshot != null) {
+                requireStillMirrored(bound, snapshot);
+            }
+            Optional<RowSignal> signal = plan.translation().signal();
+            if (runs && signal.isPresent()) {
+                scope.noteReached(signals.send(signal.get(), bound));
+                bound = bound.with(plan); // Binds the outcomes.
+            }
+            T result = action.apply(new SessionRun(
+                    bound,
+                    scope.changes(),
+                    scope.settingsRead(),
+                    translated,
+                    conventions.meaning(),
+                    client.database(),
+                    reads.mayMove()));
+            plan.noteRun(environment.nanoTime() - workNanos);
+            return result;
+        });
+        long workedBefore = running.workNanos();
+        try {
+            admitArrays(parameters);
+            T result = query.readsOnlyNodeState() ? withoutRead(query, work, discard) : asRead(query, work, discard);
+            record.worked(running.workNanos() - workedBefore);
+            if (!expected.translation().scans().isEmpty()) {
+                recent.add(running);
+            }
+            shared.meters().answered().increment();
+            shared.meters().firstRow().record(environment.nanoTime() - startNanos, TimeUnit.NANOSECONDS);
+            return result;
+        } catch (RuntimeException e) {
+            shared.meters().failed().increment();
+            activity.finished();
+            RuntimeException failure = e instanceof ReadException unreadable ? Failures.of(unreadable) : e;
+            record.worked(running.workNanos() - workedBefore);
+            record.failed(failure);
+            record.end(0);
+            throw failure;
+        } finally {
+            recent.noteBusy(startNanos, environment.nanoTime());
+        }
+    }
+
+    private <T> T withoutRead(PreparedQuery query, Function<@Nullable Snapshot, T> work, Consumer<T> discard) {
+        try {
+            catchUpWithViews(query);
+            return patiently(() -> work.apply(null));
+        } catch (NeedsPosition _) {
+            return asRead(query, work, discard);
+        }
+    }
+
+    private <T> T asRead(PreparedQuery query, Function<@Nullable Snapshot, T> work, Consumer<T> discard) {
+        if (rights.dependOnSource()) {
+            reads.catchUpWithLive();
+        }
+        catchUpWithViews(query);
+        T result = reads.onBehalfOf(query, () -> patiently(() -> reads.read(work, discard, query.isBrief())));
+        conventions.noteRead();
+        return result;
+    }
+
+    public SessionTenants tenants() {
+        return tenants;
+    }
+
+    /** Their elements become objects several times over, before the query queues for a lane. */
+    private void admitArrays(Values parameters) {
+        client.needMemory(
+                BYTES_PER_ARRAY_CHARACTER * QueryEngine.work(reads::checkWanted, () -> arrayCharacters(parameters)));
+    }
+
+    private static long arrayCharacters(Values parameters) {
+        long characters = 0;
+        for (int i = 0; i < parameters.size(); i++) {
+            String text = parameters.type(i).isArray() ? parameters.text(i) : null;
+            characters += text == null ? 0 : text.length();
+        }
+        return characters;
+    }
+
+    private void follow(Snapshot snapshot) {
+        conventions.follow(
+                snapshot.database(), rights.access(Optional.of(snapshot)).orElse(SourceAccess.NONE));
+    }
+
+    /** Takes the names and the defaults that hold at a snapshot, and the newest rights. */
+    private RelationNamespace enter(Optional<Snapshot> snapshot) {
+        snapshot.ifPresent(this::follow);
+        conventions.take(rights.at(snapshot));
+        return snapshot.map(at -> shared.translations().namespace(at, views.seen()))
+                .orElse(RelationNamespace.EMPTY);
+    }
+
+    private Reading read(RelationNamespace namespace, String query, List<Integer> oids) {
+        Meaning meaning = conventions.meaning();
+        return new Reading(meaning, namespace, translate(namespace, query, oids, meaning));
+    }
+
+    /** As in PostgreSQL, literals keep their first meaning until the search path or one of the query's tables changes. */
+    @SuppressWarnings("ReferenceEquality") // Both are one object until they change.
+    private Translated current(RelationNamespace namespace, PreparedQuery query) {
+        Meaning meaning = conventions.meaning();
+        Reading before = query.reading();
+        if (meaning == before.meaning() && namespace == before.namespace()) {
+            if (query.hasRun()) {
+                shared.translations().keep(before.translated());
+            }
+            return before.translated();
+        }
+        Conventions.Times literals = before.meaning().conventions().times();
+        // What was prepared under defaults that have since proved stale had no meaning yet.
+        if (!literals.equals(meaning.conventions().times())
+                && meaning.generation() == before.meaning().generation()
+                && meaning.path().equals(before.meaning().path())) {
+            Meaning mixed = meaning.with(meaning.conventions().withLiterals(literals));
+            Translated kept = translate(namespace, query.query(), query.parameterOids(), mixed);
+            if (kept.plan().readsSameTablesAs(before.translated().plan())) {
+                return kept;
+            }
+        }
+        Reading fresh = read(namespace, query.query(), query.parameterOids());
+        query.readAgain(
+                query.keepParameterTypes(fresh.translated(), transactions)
+                        ? read(namespace, query.query(), query.parameterOids())
+                        : fresh);
+        return query.reading().translated();
+    }
+
+    private Translated translate(RelationNamespace namespace, String query, List<Integer> oids, Meaning meaning) {
+        Translator.Request request = request(namespace, query, oids, meaning);
+        try {
+            return QueryEngine.work(
+                    reads::checkWanted, () -> shared.translations().translate(namespace, request));
+        } catch (PgException e) {
+            if (e.state() != SqlState.QUERY_CANCELED
+                    && !meaning.rights().grants().owner()) {
+                // The error may tell of a table without a grant. Translations are shared, so only now is one made that
+                // knows the user.
+                Catalog guarded = namespace.guardedCatalog(
+                        client.database(), meaning.path(), meaning.rights(), meaning.appliesPolicies());
+                var _ = QueryEngine.work(
+                        reads::checkWanted,
+                        () -> Translator.translate(new Translator.Request(
+                                query, request.parameterOids(), request.conventions(), guarded)));
+            }
+            throw e;
+        }
+    }
+
+    @SuppressWarnings("ReferenceEquality") // Both are one object until they change.
+    private Translator.Request request(RelationNamespace namespace, String query, List<Integer> oids, Meaning meaning) {
+        if (context == null || context.meaning != meaning || context.namespace != namespace) {
+            context = new Context(
+                    meaning,
+                    namespace,
+                    shared.translations()
+                            .context(meaning.conventions(), meaning.catalog(namespace, client.database())));
+        }
+        return new Translator.Request(query, oids, context.blank.conventions(), context.blank.catalog());
+    }
+
+    @CanIgnoreReturnValue
+    private Rights authorize(QueryPlan plan) {
+        Rights held = conventions.meaning().rights();
+        plan.require(held);
+        for (String name : plan.translation().hideable()) {
+            if (companion.isTemporary(name)) {
+                throw PgException.unsupported("reading the temporary table " + name + " in this function");
+            }
+        }
+        return held;
+    }
+
+    private void requireStillMirrored(BoundQuery run, Snapshot read) {
+        shared.users().access().tablesAfter(read.position()).ifPresent(present -> {
+            PastRules.requireStillMirrored(run, present);
+            coexistence.requireEarlierGrant(run, conventions.meaning().rights(), read, present);
+        });
+    }
+
+    /** What must still hold whenever the client takes rows. */
+    private Runnable fetchCheck(PreparedQuery query, BoundQuery run) {
+        Runnable style = styleCheck(query, run.plan().namespace());
+        Meaning computed = conventions.meaning();
+        Optional<Snapshot> read = Optional.ofNullable(run.scope().snapshotIfRead());
+        Runnable stillMirrored =
+                () -> read.flatMap(at -> shared.users().access().tablesAfter(at.position()))
+                        .ifPresent(present -> PastRules.requireStillMirrored(run, present));
+        Runnable stillAllowed = rights.watch(
+                read, computed.rights(), stillMirrored, now -> requireSameUnder(now, computed, query, run.plan()));
+        return () -> {
+            style.run();
+            stillAllowed.run();
+        };
+    }
+
+    private void requireSameUnder(Rights others, Meaning computed, PreparedQuery query, QueryPlan plan) {
+        if (!others.equals(computed.rights()) && !isSameUnder(others, computed, query, plan)) {
+            throw new PgException(
+                            SqlState.INSUFFICIENT_PRIVILEGE,
+                            "permission denied: a policy or role has changed since the query began")
+                    .withHint("Run it again.");
+        }
+    }
+
+    /** Whether other rights would give the same result. It throws if they would give none. */
+    private boolean isSameUnder(Rights others, Meaning computed, PreparedQuery query, QueryPlan plan) {
+        plan.require(others);
+        Function<Meaning, Translator.Request> asked =
+                meaning -> request(plan.namespace(), query.query(), query.parameterOids(), meaning);
+        var roles = new PrivilegeRows(plan.namespace(), computed.rights());
+        return Translator.agree(asked.apply(computed), asked.apply(computed.with(others)))
+                && plan.systemTables().allMatch(table -> roles.tellTheSameOfRoles(table, others));
+    }
+
+    /** Rows are computed ahead, where PostgreSQL computes and prints each under the settings of the moment that it is fetched. */
+    @SuppressWarnings("ReferenceEquality") // A meaning is one object until it changes.
+    private Runnable styleCheck(PreparedQuery query, RelationNamespace namespace) {
+        Meaning computed = conventions.meaning();
+        Meaning[] accepted = {computed};
+        return () -> {
+            Meaning now = conventions.meaning();
+            if (now != accepted[0] && !now.conventions().equals(accepted[0].conventions())) {
+                Meaning later = computed.with(
+                        now.conventions().withLiterals(computed.conventions().literals()));
+                if (!Translator.agree(
+                        request(namespace, query.query(), query.parameterOids(), computed),
+                        request(namespace, query.query(), query.parameterOids(), later))) {
+                    throw PgException.unsupported("fetching rows after a change of a setting that they depend on")
+                            .withHint("Change the setting before the query starts.");
+                }
+            }
+            accepted[0] = now;
+        };
+    }
+
+    private QueryRows compute(SessionRun run, Runnable checkStyle, StatementRun record) {
+        BoundQuery query = run.query();
+        Answer answer =
+                shared.forwarder().answer(run).orElseGet(() -> shared.router().answer(query));
+        try {
+            var origin = new QueryRows.Origin(
+                    query.scope().snapshotIfRead(),
+                    environment.nanoTime(),
+                    run.meaning(),
+                    query.plan().namespace(),
+                    run.settingsRead());
+            return new QueryRows(
+                    query.plan().fields(),
+                    new AnswerRows(answer, query.plan().fields()),
+                    origin,
+                    run.changes(),
+                    checkStyle,
+                    record,
+                    activity::finished);
+        } catch (RuntimeException e) {
+            answer.close();
+            throw e;
+        }
+    }
+
+    private Result.Rows explain(SessionRun run, Command.Explain options) {
+        BoundQuery query = run.query();
+        Optional<String> owner = shared.forwarder().ownerOf(query);
+        if (!options.analyze()) {
+
+            return Explanation.of(query, client.database(), shared.router().describe(query), owner, options, null);
+        }
+        long start = environment.nanoTime();
+        long rows = 0;
+        try (Answer answer = shared.router().answerByScans(query)) {
+            for (var batch = answer.next(); batch != null; batch = answer.next()) {
+                rows += batch.size();
+            }
+        }
+        if (rows > 0) {
+            run.changes().apply();
+        }
+        var measured = new Explanation.Measured(rows, Duration.ofNanos(environment.nanoTime() - start));
+        return Explanation.of(query, client.database(), shared.router().describe(query), owner, options, measured);
+    }
+}

@@ -1,0 +1,2 @@
+/** Divides one large query among the query nodes. */
+package io.tidewater.query.spread;
