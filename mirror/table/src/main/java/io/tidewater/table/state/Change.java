@@ -53,6 +53,8 @@ public sealed interface Change {
 
     record IndexRunRemoved(int tableId, long indexId, long runId) implements Change {}
 
+    record StraysEdited(int tableId, long indexId, Strays.Edit edit) implements Change {}
+
     record Controlled(Control control) implements Change {}
 
     /** Condemns objects that the state does not use. Those that it stops using are condemned without a word. */

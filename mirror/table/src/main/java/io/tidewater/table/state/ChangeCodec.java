@@ -28,7 +28,8 @@ final class ChangeCodec {
         INDEX_RUN_ADDED,
         INDEX_RUN_REMOVED,
         FEED_PAGED,
-        FEED_PAGES_EXPIRED
+        FEED_PAGES_EXPIRED,
+        STRAYS_EDITED
     }
 
     private ChangeCodec() {}
@@ -58,6 +59,8 @@ final class ChangeCodec {
                 run.writeTo(start(out, Tag.INDEX_RUN_ADDED, table, index));
             case Change.IndexRunRemoved(int table, long index, long run) ->
                 start(out, Tag.INDEX_RUN_REMOVED, table, index, run);
+            case Change.StraysEdited(int table, long index, Strays.Edit edit) ->
+                Strays.write(start(out, Tag.STRAYS_EDITED, table, index), edit);
             case Change.Controlled(Control control) ->
                 start(out, Tag.CONTROLLED, control.request()).writeBoolean(control.paused());
             case Change.Condemn(List<String> objects) -> start(out, Tag.CONDEMN).writeList(objects, out::writeString);
@@ -87,6 +90,7 @@ final class ChangeCodec {
             case INDEX_DROPPED -> new Change.IndexDropped(in.readVarInt(), in.readVarLong());
             case INDEX_RUN_ADDED -> new Change.IndexRunAdded(in.readVarInt(), in.readVarLong(), IndexRun.readFrom(in));
             case INDEX_RUN_REMOVED -> new Change.IndexRunRemoved(in.readVarInt(), in.readVarLong(), in.readVarLong());
+            case STRAYS_EDITED -> new Change.StraysEdited(in.readVarInt(), in.readVarLong(), Strays.readEdit(in));
             case CONTROLLED -> new Change.Controlled(new Control(in.readVarLong(), in.readBoolean()));
             case CONDEMN -> new Change.Condemn(in.readList(in::readString));
             case DELETED -> new Change.Deleted(in.readVarLong());

@@ -50,6 +50,9 @@ public final class CheckpointCodec {
         state.vacated().writeTo(out);
         state.tables().values().forEach(table -> table.feed().past().writeGapsTo(out));
         state.vacated().writeUnwatchedTo(out);
+        state.tables().values().stream()
+                .flatMap(table -> table.indexes().values().stream())
+                .forEach(index -> index.strays().writeTo(out));
         return out.toChecksummedBytes();
     }
 
@@ -101,6 +104,9 @@ public final class CheckpointCodec {
                     .toList();
             vacated = vacated.withUnwatchedFrom(in);
         }
+        if (in.remaining() > 0) {
+            tables = tables.stream().map(table -> withStrays(table, in)).toList();
+        }
         Map<String, Integer> uses = new HashMap<>();
         Stream.concat(
                         tables.stream().flatMap(TableState::objects),
@@ -148,6 +154,14 @@ public final class CheckpointCodec {
                 feed,
                 index(in.readList(() -> KeyRun.readFrom(in)), KeyRun::id),
                 TreePMap.empty());
+    }
+
+    private static TableState withStrays(TableState table, ByteInput in) {
+        TableState result = table;
+        for (TableIndex index : table.indexes().values()) {
+            result = result.with(index.with(Strays.readFrom(in)));
+        }
+        return result;
     }
 
     private static <V> void writeNumbered(ByteOutput out, TreePMap<Long, V> values, Consumer<V> write) {

@@ -165,7 +165,8 @@ final class Fold {
                         old == null || old.definition().storesLike(definition),
                         "Index %s holds other columns",
                         definition.id());
-                put(table(table).with(new TableIndex(definition, old == null ? TreePMap.empty() : old.runs())));
+                put(table(table)
+                        .with(old == null ? new TableIndex(definition, TreePMap.empty()) : old.with(definition)));
             }
             case Change.IndexDropped(int table, long id) -> {
                 count(table(table).index(id).objects(), -1);
@@ -186,8 +187,16 @@ final class Fold {
             case Change.IndexRunRemoved(int table, long id, long run) -> {
                 TableIndex index = table(table).index(id);
                 count(requireNonNull(index.runs().get(run)).objects(), -1);
-                put(table(table)
-                        .with(new TableIndex(index.definition(), index.runs().minus(run))));
+                put(table(table).with(index.withoutRun(run)));
+            }
+            case Change.StraysEdited(int table, long id, Strays.Edit edit) -> {
+                TableIndex index = table(table).index(id);
+                checkState(
+                        !(edit instanceof Strays.Vouched(long run))
+                                || index.runs().containsKey(run),
+                        "Index %s lacks a run that is vouched for",
+                        id);
+                put(table(table).with(index.with(index.strays().after(edit))));
             }
             case Change.Controlled(Control requested) -> control = requested;
             case Change.Condemn(List<String> objects) -> count(objects.stream(), 0);

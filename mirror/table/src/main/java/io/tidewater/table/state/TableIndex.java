@@ -13,8 +13,12 @@ import org.pcollections.TreePMap;
  *
  * @param runs by id
  */
-public record TableIndex(IndexDefinition definition, TreePMap<Long, IndexRun> runs) {
+public record TableIndex(IndexDefinition definition, TreePMap<Long, IndexRun> runs, Strays strays) {
     private static final int MOST_SETTLED_RUNS = 48;
+
+    public TableIndex(IndexDefinition definition, TreePMap<Long, IndexRun> runs) {
+        this(definition, runs, Strays.NONE);
+    }
 
     public long id() {
         return definition.id();
@@ -44,7 +48,19 @@ public record TableIndex(IndexDefinition definition, TreePMap<Long, IndexRun> ru
     }
 
     TableIndex with(IndexRun run) {
-        return new TableIndex(definition, runs.plus(run.id(), run));
+        return new TableIndex(definition, runs.plus(run.id(), run), strays);
+    }
+
+    TableIndex withoutRun(long id) {
+        return new TableIndex(definition, runs.minus(id), strays.withoutRun(id));
+    }
+
+    TableIndex with(IndexDefinition newDefinition) {
+        return new TableIndex(newDefinition, runs, strays);
+    }
+
+    TableIndex with(Strays newStrays) {
+        return new TableIndex(definition, runs, newStrays);
     }
 
     Stream<String> objects() {
