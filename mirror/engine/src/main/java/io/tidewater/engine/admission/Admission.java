@@ -52,9 +52,8 @@ public final class Admission implements AutoCloseable {
     private final Set<RunningQuery> working = ConcurrentHashMap.newKeySet();
     private final ScheduledExecutorService watchdog = Threads.scheduler("query-watchdog", 2);
 
-    @SuppressWarnings("FutureReturnValueIgnored")
-    public // They run until the engine closes.
-    Admission(EngineLimits limits, MemoryGuard memory) {
+    @SuppressWarnings("FutureReturnValueIgnored") // They run until the engine closes.
+    public Admission(EngineLimits limits, MemoryGuard memory) {
         this.limits = limits;
         contention = new Contention(limits.heavyThreads() + limits.spareThreads(), System::nanoTime);
         // A place is held while its next thread wakes, which can take longer than the work.
@@ -70,9 +69,8 @@ public final class Admission implements AutoCloseable {
     }
 
     /** @param processorNanos the time that the node has computed for, which may fall when its worker is replaced */
-    @SuppressWarnings("FutureReturnValueIgnored")
-    public // It runs until the engine closes.
-    void refuseOverload(Duration longestWait, LongSupplier processorNanos) {
+    @SuppressWarnings("FutureReturnValueIgnored") // It runs until the engine closes.
+    public void refuseOverload(Duration longestWait, LongSupplier processorNanos) {
         List<Overload> watches = Stream.of(largeGate, quickGate, lookupGate)
                 .map(gate -> new Overload(gate, longestWait, CORES))
                 .toList();

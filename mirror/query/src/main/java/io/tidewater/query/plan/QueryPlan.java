@@ -301,9 +301,8 @@ public final class QueryPlan {
     }
 
     /** Throws for a table or view that it names and that the rights do not cover, even if it reads nothing of that. */
-    @SuppressWarnings("ReferenceEquality")
-    public // Equal rights are nearly always one object.
-    void require(Rights rights) {
+    @SuppressWarnings("ReferenceEquality") // Equal rights are nearly always one object.
+    public void require(Rights rights) {
         if (rights != accepted) {
             rules.forEach(rule -> rule.apply(rights).ifPresent(denial -> {
                 throw denial;

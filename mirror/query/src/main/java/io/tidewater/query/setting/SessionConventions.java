@@ -81,9 +81,8 @@ public final class SessionConventions {
         role = client.user();
     }
 
-    @SuppressWarnings("ReferenceEquality")
-    public // A record is one object until it changes.
-    void follow(Attributes database, SourceAccess newest) {
+    @SuppressWarnings("ReferenceEquality") // A record is one object until it changes.
+    public void follow(Attributes database, SourceAccess newest) {
         if (database.equals(followed) && (begun || newest == access)) {
             followed = database; // The next comparison is then by identity.
             return;
@@ -104,9 +103,8 @@ public final class SessionConventions {
     }
 
     /** Those that the next statement has. */
-    @SuppressWarnings("ReferenceEquality")
-    public // They are one object until they change.
-    void take(Rights now) {
+    @SuppressWarnings("ReferenceEquality") // They are one object until they change.
+    public void take(Rights now) {
         if (now != rights) {
             rights = now;
             parsed = null;
@@ -117,9 +115,8 @@ public final class SessionConventions {
         begun = true;
     }
 
-    @SuppressWarnings("ReferenceEquality")
-    public // The state is one object until it changes.
-    Meaning meaning() {
+    @SuppressWarnings("ReferenceEquality") // The state is one object until it changes.
+    public Meaning meaning() {
         SessionSettings settings = client.settings();
         if (meaning == null || parsed != settings.state()) {
             parsed = settings.state();
