@@ -2,9 +2,9 @@ package io.tidewater.table.parquet;
 
 import io.tidewater.table.codec.ByteInput;
 import io.tidewater.table.codec.ByteOutput;
+import io.tidewater.table.codec.Compression;
 import io.tidewater.table.codec.CorruptDataException;
 import io.tidewater.table.schema.Column;
-import io.tidewater.table.schema.Values;
 import io.tidewater.table.vector.BytesVector;
 import io.tidewater.table.vector.ColumnVector;
 import io.tidewater.table.vector.LongVector;
@@ -45,7 +45,7 @@ final class ChunkDecoder {
                 return ColumnVector.repeat(column.type(), null, rows);
             }
             ColumnVector vector = decoder.readPages(rows, numbers, strings);
-            return vector instanceof LongVector narrow && !column.type().isLong() ? widen(narrow) : vector;
+            return vector instanceof LongVector narrow && !column.type().isLong() ? narrow.widened() : vector;
         }
     }
 
@@ -186,15 +186,5 @@ final class ChunkDecoder {
 
     private static int isPresent(long[] nulls, int row) {
         return (int) (~nulls[row >>> 6] >>> row) & 1;
-    }
-
-    private static BytesVector widen(LongVector narrow) {
-        byte[] data = new byte[narrow.size() * Values.WIDE_BYTES];
-        int[] offsets = new int[narrow.size() + 1];
-        for (int row = 0; row < narrow.size(); row++) {
-            Values.putWide(data, offsets[row], narrow.get(row));
-            offsets[row + 1] = offsets[row] + Values.WIDE_BYTES;
-        }
-        return new BytesVector(data, offsets, null, narrow.nulls());
     }
 }

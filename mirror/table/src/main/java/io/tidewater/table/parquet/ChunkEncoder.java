@@ -1,6 +1,7 @@
 package io.tidewater.table.parquet;
 
 import io.tidewater.table.codec.ByteOutput;
+import io.tidewater.table.codec.Compression;
 import io.tidewater.table.codec.Words;
 import io.tidewater.table.schema.Column;
 import java.io.IOException;

@@ -7,6 +7,10 @@ import io.tidewater.table.schema.ColumnType;
 import io.tidewater.table.schema.Value;
 import io.tidewater.table.schema.ValueOrder;
 import io.tidewater.table.schema.Values;
+import io.tidewater.table.vector.Bits;
+import io.tidewater.table.vector.BytesVector;
+import io.tidewater.table.vector.ColumnVector;
+import io.tidewater.table.vector.LongVector;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,6 +26,18 @@ public record ColumnStats(
         int nanCount,
         @Nullable Value min,
         @Nullable Value max) {
+    public static ColumnStats of(Column column, ColumnVector values) {
+        int nullCount = values.nullCount();
+        if (nullCount == values.size()) {
+            return new ColumnStats(column.id(), nullCount, 0, null, null);
+        }
+        long[] nulls = values.nulls();
+        return switch (nulls == null ? values : values.take(Bits.clearBits(nulls, values.size()))) {
+            case LongVector numbers -> Bounds.of(column, numbers.values(), nullCount);
+            case BytesVector strings -> Bounds.of(column, strings, nullCount);
+        };
+    }
+
     /** For rows that were written before the column was added. */
     static ColumnStats ofDefault(Column column, int rows) {
         if (column.initialDefault().isEmpty()) {
@@ -35,7 +51,8 @@ public record ColumnStats(
         return new ColumnStats(column.id(), 0, 0, value, value);
     }
 
-    ColumnStats widenedTo(ColumnType type) {
+    /** For a column that has been given a wider type since. */
+    public ColumnStats widenedTo(ColumnType type) {
         if (min instanceof Value.OfLong && max != null && !type.isLong()) {
             return new ColumnStats(columnId, nullCount, nanCount, Values.widen(min, type), Values.widen(max, type));
         }
@@ -65,7 +82,7 @@ public record ColumnStats(
         return new ColumnStats(columnId, nullCount + other.nullCount, nanCount + other.nanCount, lower, upper);
     }
 
-    void writeTo(ByteOutput out) {
+    public void writeTo(ByteOutput out) {
         out.writeVarLong(columnId);
         out.writeVarLong(nullCount);
         out.writeVarLong(nanCount);
@@ -73,7 +90,7 @@ public record ColumnStats(
         Values.write(out, max);
     }
 
-    static ColumnStats readFrom(ByteInput in) {
+    public static ColumnStats readFrom(ByteInput in) {
         return new ColumnStats(in.readVarInt(), in.readVarInt(), in.readVarInt(), Values.read(in), Values.read(in));
     }
 }

@@ -12,7 +12,6 @@ import io.tidewater.table.schema.Value;
 import io.tidewater.table.vector.ColumnVector;
 import io.tidewater.table.vector.RowBlock;
 import io.tidewater.table.vector.Scratch;
-import io.tidewater.table.vector.VectorBuilder;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -72,7 +71,7 @@ public record RowGroup(String object, int index, int firstRow, int rows, KeyRang
         ColumnChunk chunk = chunk(column.id());
         if (chunk == null) {
             return former(column)
-                    .map(former -> converted(read(source, former.column()), former))
+                    .map(former -> ColumnVector.converted(read(source, former.column()), former))
                     .orElseGet(() -> ColumnVector.repeat(
                             column.type(), column.initialDefault().orElse(null), rows));
         }
@@ -85,16 +84,6 @@ public record RowGroup(String object, int index, int firstRow, int rows, KeyRang
 
     private Optional<FormerColumn> former(Column column) {
         return FormerColumn.storedIn(id -> chunk(id) != null, column);
-    }
-
-    /** A value without an equal becomes null, so a reader of the feed must look for those first. */
-    private static ColumnVector converted(ColumnVector stored, FormerColumn former) {
-        VectorBuilder vector = VectorBuilder.of(former.successor().type(), stored.size());
-        for (int row = 0; row < stored.size(); row++) {
-            Value value = stored.value(row);
-            vector.addValue(value == null ? null : former.convert(value).orElse(null));
-        }
-        return vector.build();
     }
 
     /** The chunk that a read of the column decodes. */

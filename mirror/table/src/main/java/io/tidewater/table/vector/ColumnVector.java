@@ -1,6 +1,7 @@
 package io.tidewater.table.vector;
 
 import io.tidewater.table.schema.ColumnType;
+import io.tidewater.table.schema.FormerColumn;
 import io.tidewater.table.schema.Value;
 import io.tidewater.table.schema.Values;
 import java.util.List;
@@ -50,6 +51,16 @@ public sealed interface ColumnVector permits LongVector, BytesVector {
             case Value.OfLong(long number) -> LongVector.repeat(number, size);
             case Value.OfBytes(byte[] bytes) -> BytesVector.repeat(bytes, size);
         };
+    }
+
+    /** A value without an equal becomes null, so a reader of the feed must look for those first. */
+    static ColumnVector converted(ColumnVector stored, FormerColumn former) {
+        VectorBuilder vector = VectorBuilder.of(former.successor().type(), stored.size());
+        for (int row = 0; row < stored.size(); row++) {
+            Value value = stored.value(row);
+            vector.addValue(value == null ? null : former.convert(value).orElse(null));
+        }
+        return vector.build();
     }
 
     /** Joins one or more vectors of the same kind. */

@@ -1,5 +1,6 @@
 package io.tidewater.table.vector;
 
+import io.tidewater.table.schema.Values;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -48,6 +49,17 @@ public record LongVector(long[] values, long @Nullable [] nulls) implements Colu
     @Override
     public long retainedBytes() {
         return 48 + (long) Long.BYTES * (values.length + (nulls == null ? 0 : nulls.length));
+    }
+
+    /** Unscaled numerics in their 16-byte form. */
+    public BytesVector widened() {
+        byte[] data = new byte[size() * Values.WIDE_BYTES];
+        int[] offsets = new int[size() + 1];
+        for (int row = 0; row < size(); row++) {
+            Values.putWide(data, offsets[row], get(row));
+            offsets[row + 1] = offsets[row] + Values.WIDE_BYTES;
+        }
+        return new BytesVector(data, offsets, null, nulls());
     }
 
     static LongVector concat(List<LongVector> parts) {

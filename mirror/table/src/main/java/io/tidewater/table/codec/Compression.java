@@ -1,16 +1,15 @@
-package io.tidewater.table.parquet;
+package io.tidewater.table.codec;
 
 import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdCompressCtx;
 import com.github.luben.zstd.ZstdDecompressCtx;
-import io.tidewater.table.codec.ByteOutput;
 import java.util.Queue;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /** Zstandard at level 1. Its native contexts cost more to make than a small page does to compress, so they are pooled. */
-final class Compression {
+public final class Compression {
     private static final int LEVEL = 1;
     private static final int POOLED_CONTEXTS = 64;
     private static final Queue<ZstdCompressCtx> COMPRESSORS = new ArrayBlockingQueue<>(POOLED_CONTEXTS);
@@ -18,7 +17,7 @@ final class Compression {
 
     private Compression() {}
 
-    static ByteOutput compress(ByteOutput page) {
+    public static ByteOutput compress(ByteOutput page) {
         ByteOutput out = new ByteOutput(Math.toIntExact(Zstd.compressBound(page.size())));
         ZstdCompressCtx context = borrow(COMPRESSORS, () -> new ZstdCompressCtx().setLevel(LEVEL));
         try {
@@ -29,7 +28,7 @@ final class Compression {
         }
     }
 
-    static void decompress(byte[] source, int start, int length, byte[] target, int targetLength) {
+    public static void decompress(byte[] source, int start, int length, byte[] target, int targetLength) {
         ZstdDecompressCtx context = borrow(DECOMPRESSORS, ZstdDecompressCtx::new);
         try {
             context.decompressByteArray(target, 0, targetLength, source, start, length);

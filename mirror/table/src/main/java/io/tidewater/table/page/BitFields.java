@@ -1,0 +1,58 @@
+package io.tidewater.table.page;
+
+import io.tidewater.table.codec.ByteOutput;
+import io.tidewater.table.codec.Words;
+
+/** Unsigned numbers of one width, end to end from the lowest bit. One load of eight bytes gives any of them. */
+final class BitFields {
+    /** A reader may load so many bytes past the last field. */
+    static final int SLACK = Long.BYTES;
+
+    /** A wider field could straddle nine bytes. */
+    private static final int MOST_UNALIGNED_BITS = 56;
+
+    private BitFields() {}
+
+    /** For numbers up to this one, taken as unsigned. */
+    static int width(long greatest) {
+        int bits = Long.SIZE - Long.numberOfLeadingZeros(greatest);
+        return bits > MOST_UNALIGNED_BITS ? Long.SIZE : bits;
+    }
+
+    static long mask(int width) {
+        return width == Long.SIZE ? -1 : (1L << width) - 1;
+    }
+
+    static int bytes(int count, int width) {
+        return Math.toIntExact(((long) count * width + 7) >>> 3);
+    }
+
+    /** Writes each value less the base. */
+    static void pack(long[] values, int from, int count, long base, int width, ByteOutput out) {
+        int at = out.size();
+        int length = bytes(count, width);
+        byte[] bytes = out.reserve(length + SLACK);
+        out.resize(at + length);
+        if (width == Long.SIZE) {
+            for (int i = 0; i < count; i++) {
+                Words.putLittleLong(bytes, at + i * Long.BYTES, values[from + i] - base);
+            }
+        } else if (width > 0) {
+            long word = 0;
+            int filled = 0;
+            for (int i = 0; i < count; i++) {
+                word |= (values[from + i] - base) << filled;
+                filled += width;
+                Words.putLittleLong(bytes, at, word);
+                at += filled >>> 3;
+                word >>>= filled & ~7;
+                filled &= 7;
+            }
+        }
+    }
+
+    /** The field that begins so many bits after a byte. */
+    static long get(byte[] bytes, int start, int bit, long mask) {
+        return (Words.littleLong(bytes, start + (bit >>> 3)) >>> (bit & 7)) & mask;
+    }
+}

@@ -1,0 +1,324 @@
+package io.tidewater.table.page;
+
+import static java.util.Objects.requireNonNull;
+
+import io.tidewater.table.vector.Bits;
+import io.tidewater.table.vector.BytesVector;
+import io.tidewater.table.vector.ColumnVector;
+import io.tidewater.table.vector.LongVector;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Collects one column of some rows, in arrays that are used again after {@link #clear}. Pages are unpacked into these, and packed
+ * from them. Strings stay codes for as long as all come from one {@link StringTable}, and are spelled out otherwise.
+ */
+public final class ColumnBuffer {
+    private static final long[] NO_LONGS = {};
+    private static final int[] NO_INTS = {};
+
+    private final boolean isLong;
+    private int size;
+    private long[] nulls = NO_LONGS;
+    private boolean hasNulls;
+    private long[] numbers = NO_LONGS;
+    private int[] codes = NO_INTS;
+    private @Nullable StringTable table;
+    /** A view shows the codes beyond the rows too, so those must not be another table's. */
+    private @Nullable StringTable tableOfRest;
+
+    private byte[] data = {};
+    private int[] offsets = {0};
+
+    /** @param isLong whether it holds numbers, and not strings */
+    public ColumnBuffer(boolean isLong) {
+        this.isLong = isLong;
+    }
+
+    public boolean isLong() {
+        return isLong;
+    }
+
+    public int size() {
+        return size;
+    }
+
+    public void clear() {
+        if (hasNulls) {
+            Arrays.fill(nulls, 0);
+        }
+        hasNulls = false;
+        size = 0;
+        table = null;
+    }
+
+    /** A NULL row holds 0. The array may be longer than the rows. */
+    public long[] numbers() {
+        return numbers;
+    }
+
+    /** The table that its {@link #codes} belong to, or null if it holds none. */
+    public @Nullable StringTable table() {
+        return table;
+    }
+
+    /** A NULL row has some code of the table. The array may be longer than the rows. */
+    public int[] codes() {
+        return codes;
+    }
+
+    /** Null if no row is. */
+    public long @Nullable [] nulls() {
+        return hasNulls ? nullsFor(size) : null;
+    }
+
+    public boolean isNull(int row) {
+        return hasNulls && row < (long) nulls.length * Long.SIZE && Bits.get(nulls, row);
+    }
+
+    /** The heap that it keeps alive, without its table. */
+    public long retainedBytes() {
+        return data.length
+                + (long) Long.BYTES * (numbers.length + nulls.length)
+                + (long) Integer.BYTES * (codes.length + offsets.length);
+    }
+
+    public void append(ColumnVector vector, int from, int to) {
+        int at = size;
+        switch (vector) {
+            case LongVector longs -> System.arraycopy(longs.values(), from, addNumbers(to - from), at, to - from);
+            case BytesVector strings -> {
+                for (int row = from; row < to; row++) {
+                    addString(strings.data(), strings.start(row), strings.isNull(row) ? 0 : strings.length(row));
+                }
+            }
+        }
+        copyNulls(vector.nulls(), from, to, at);
+    }
+
+    /**
+     * Appends all rows as codes of the table, in which each entry that they use is looked up once. Strings that are no
+     * dictionary's, or that the table has no room for, are spelled out.
+     */
+    public void append(ColumnVector vector, StringTable into) {
+        int[] coded = vector instanceof BytesVector strings && takesCodesOf(into) ? codesIn(into, strings) : null;
+        if (coded == null) {
+            append(vector, 0, vector.size());
+            return;
+        }
+        int at = size;
+        System.arraycopy(coded, 0, addCodes(into, coded.length), at, coded.length);
+        copyNulls(vector.nulls(), 0, coded.length, at);
+    }
+
+    private static int @Nullable [] codesIn(StringTable into, BytesVector strings) {
+        int[] entries = strings.codes();
+        if (entries == null || strings.nullCount() == entries.length) {
+            return null;
+        }
+        int[] known = new int[strings.entryCount()];
+        int[] coded = new int[entries.length];
+        for (int row = 0; row < coded.length; row++) {
+            if (!strings.isNull(row)) {
+                if (known[entries[row]] == 0) {
+                    known[entries[row]] = 1 + into.intern(strings.data(), strings.start(row), strings.length(row));
+                }
+                coded[row] = known[entries[row]] - 1;
+                if (coded[row] == StringTable.NONE) {
+                    return null;
+                }
+            }
+        }
+        return coded;
+    }
+
+    public void append(ColumnBuffer other, int from, int to) {
+        int at = size;
+        if (isLong) {
+            System.arraycopy(other.numbers, from, addNumbers(to - from), at, to - from);
+        } else if (other.table != null && takesCodesOf(other.table)) {
+            System.arraycopy(other.codes, from, addCodes(other.table, to - from), at, to - from);
+        } else {
+            for (int row = from; row < to; row++) {
+                addString(other.data(), other.start(row), other.length(row));
+            }
+        }
+        copyNulls(other.nulls(), from, to, at);
+    }
+
+    /** Appends the other's rows {@code rows[from..to)}, which may be in any order. */
+    public void append(ColumnBuffer other, int[] rows, int from, int to) {
+        int shift = size - from;
+        if (isLong) {
+            long[] target = addNumbers(to - from);
+            for (int i = from; i < to; i++) {
+                target[shift + i] = other.numbers[rows[i]];
+            }
+        } else if (other.table != null && takesCodesOf(other.table)) {
+            int[] target = addCodes(other.table, to - from);
+            for (int i = from; i < to; i++) {
+                target[shift + i] = other.codes[rows[i]];
+            }
+        } else {
+            for (int i = from; i < to; i++) {
+                addString(other.data(), other.start(rows[i]), other.length(rows[i]));
+            }
+        }
+        for (int i = from; other.hasNulls && i < to; i++) {
+            if (other.isNull(rows[i])) {
+                setNull(shift + i);
+            }
+        }
+    }
+
+    /** Its rows, as the start of a vector that may be longer and holds until the buffer changes. Codes keep their table's arrays. */
+    public ColumnVector view() {
+        if (isLong) {
+            return new LongVector(numbers, hasNulls ? nullsFor(numbers.length) : null);
+        }
+        if (table != null) {
+            BytesVector entries = table.entries();
+            return new BytesVector(entries.data(), entries.offsets(), codes, hasNulls ? nullsFor(codes.length) : null);
+        }
+        // Readers take the rest for entries too.
+        Arrays.fill(offsets, size + 1, offsets.length, offsets[size]);
+        return new BytesVector(data, offsets, null, hasNulls ? nullsFor(offsets.length) : null);
+    }
+
+    /** Its rows, in a vector that may be kept. A dictionary with more entries than there are rows is cut to those in use. */
+    public ColumnVector copy() {
+        long[] ownNulls = hasNulls ? Arrays.copyOf(nulls, (size + Long.SIZE - 1) / Long.SIZE) : null;
+        if (isLong) {
+            return new LongVector(Arrays.copyOf(numbers, size), ownNulls);
+        }
+        if (table == null) {
+            return new BytesVector(
+                    Arrays.copyOf(data, offsets[size]), Arrays.copyOf(offsets, size + 1), null, ownNulls);
+        }
+        BytesVector entries = table.entries();
+        int[] ownCodes = Arrays.copyOf(codes, size);
+        if (entries.size() > size) {
+            entries = entries.take(renumber(ownCodes));
+        }
+        return new BytesVector(entries.data(), entries.offsets(), ownCodes, ownNulls);
+    }
+
+    /** Numbers the codes in the order of their first rows, and returns the former ones. */
+    static int[] renumber(int[] codes) {
+        int[] slots = new int[4 * Integer.highestOneBit(codes.length + 1)];
+        int[] former = new int[codes.length];
+        int mask = slots.length - 1;
+        int count = 0;
+        for (int row = 0; row < codes.length; row++) {
+            int slot = (codes[row] * 0x9E3779B9) >>> Integer.numberOfLeadingZeros(mask);
+            while (slots[slot] != 0 && former[slots[slot] - 1] != codes[row]) {
+                slot = (slot + 1) & mask;
+            }
+            if (slots[slot] == 0) {
+                former[count++] = codes[row];
+                slots[slot] = count;
+            }
+            codes[row] = slots[slot] - 1;
+        }
+        return Arrays.copyOf(former, count);
+    }
+
+    /** The array that holds its strings. */
+    public byte[] data() {
+        return table == null ? data : table.storage().data();
+    }
+
+    public int start(int row) {
+        return table == null ? offsets[row] : table.storage().offsets()[codes[row]];
+    }
+
+    /** Zero for NULL. */
+    public int length(int row) {
+        if (table == null) {
+            return offsets[row + 1] - offsets[row];
+        }
+        int[] ends = table.storage().offsets();
+        return isNull(row) ? 0 : ends[codes[row] + 1] - ends[codes[row]];
+    }
+
+    /** Adds rows, whose values the caller writes to the array. */
+    long[] addNumbers(int count) {
+        size += count;
+        if (size > numbers.length) {
+            numbers = Arrays.copyOf(numbers, Math.max(size, 2 * numbers.length));
+        }
+        return numbers;
+    }
+
+    boolean takesCodesOf(StringTable other) {
+        return size == 0 || other.equals(table);
+    }
+
+    /** Adds rows, whose codes the caller writes to the array. */
+    int[] addCodes(StringTable of, int count) {
+        if (!of.equals(tableOfRest)) {
+            Arrays.fill(codes, 0);
+            tableOfRest = of;
+        }
+        table = of;
+        size += count;
+        if (size > codes.length) {
+            codes = Arrays.copyOf(codes, Math.max(size, 2 * codes.length));
+        }
+        return codes;
+    }
+
+    void addString(byte[] source, int start, int length) {
+        byte[] target = addString(length);
+        System.arraycopy(source, start, target, offsets[size - 1], length);
+    }
+
+    /** Adds a row, whose bytes the caller writes to the array from its {@link #start}. */
+    byte[] addString(int length) {
+        if (table != null) {
+            spellOut();
+        }
+        int end = Math.addExact(offsets[size], length);
+        if (end > data.length) {
+            data = Arrays.copyOf(data, Math.max(end, 2 * data.length));
+        }
+        if (++size == offsets.length) {
+            offsets = Arrays.copyOf(offsets, 2 * size);
+        }
+        offsets[size] = end;
+        return data;
+    }
+
+    private void spellOut() {
+        StringTable.Storage entries = requireNonNull(table).storage();
+        int rows = size;
+        table = null;
+        size = 0;
+        for (int row = 0; row < rows; row++) {
+            int start = entries.offsets()[codes[row]];
+            addString(entries.data(), start, isNull(row) ? 0 : entries.offsets()[codes[row] + 1] - start);
+        }
+    }
+
+    void setNull(int row) {
+        Bits.set(nullsFor(row + 1), row);
+        hasNulls = true;
+        if (isLong) {
+            numbers[row] = 0;
+        }
+    }
+
+    private long[] nullsFor(int rows) {
+        int words = (rows + Long.SIZE - 1) / Long.SIZE;
+        if (words > nulls.length) {
+            nulls = Arrays.copyOf(nulls, Math.max(words, 2 * nulls.length));
+        }
+        return nulls;
+    }
+
+    private void copyNulls(long @Nullable [] source, int from, int to, int at) {
+        for (int row = from; source != null && (row = Bits.nextSet(source, row, to)) < to; row++) {
+            setNull(at + row - from);
+        }
+    }
+}

@@ -1,0 +1,107 @@
+package io.tidewater.table.page;
+
+import com.google.common.primitives.Ints;
+import io.tidewater.table.codec.ByteOutput;
+import io.tidewater.table.codec.Words;
+import io.tidewater.table.parquet.ColumnStats;
+import io.tidewater.table.schema.Column;
+import io.tidewater.table.schema.Value;
+import io.tidewater.table.schema.ValueOrder;
+import io.tidewater.table.vector.RowBlock;
+import io.tidewater.table.vector.RowPicks;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Packs pages, on one thread. Several may share their dictionaries. */
+public final class PageEncoder {
+    private final PageLayout layout;
+    private final @Nullable ColumnCoder[] coders;
+    private final ChunkPacker packer = new ChunkPacker();
+    private final ByteOutput out = new ByteOutput();
+    private final List<ColumnBuffer> buffers;
+
+    public PageEncoder(PageLayout layout, Dictionaries dictionaries) {
+        this.layout = layout;
+        buffers = layout.newBuffers();
+        coders = new ColumnCoder[buffers.size()];
+        for (int place = 0; place < coders.length; place++) {
+            Column column = layout.columns().get(place);
+            coders[place] = column.type().isLong()
+                    ? null
+                    : new ColumnCoder(dictionaries.of(column.id()).table());
+        }
+    }
+
+    public EncodedPage encode(RowBlock rows) {
+        return encode(RowPicks.of(rows));
+    }
+
+    /** It looks up every string, so buffers of codes are several times as fast. */
+    public EncodedPage encode(RowPicks picks) {
+        int[] stretches = picks.stretches(0, picks.size());
+        for (int place = 0; place < buffers.size(); place++) {
+            ColumnBuffer buffer = buffers.get(place);
+            buffer.clear();
+            for (int i = 0; i + 1 < stretches.length; i++) {
+                int row = picks.rowOf()[stretches[i]];
+                buffer.append(
+                        picks.blocks().get(picks.blockOf()[stretches[i]]).column(place),
+                        row,
+                        row + stretches[i + 1] - stretches[i]);
+            }
+        }
+        return encode(buffers);
+    }
+
+    /** @param columns one for each of the layout's, which are left as they are */
+    public EncodedPage encode(List<ColumnBuffer> columns) {
+        int rows = columns.getFirst().size();
+        if (rows < 1 || rows > PageLayout.MOST_PAGE_ROWS || columns.stream().anyMatch(each -> each.size() != rows)) {
+            throw new IllegalArgumentException(
+                    "A page cannot have these columns, the first of %d rows".formatted(rows));
+        }
+        int headBytes = PageLayout.headBytes(coders.length);
+        out.resize(0);
+        var _ = out.reserve(headBytes);
+        out.resize(headBytes);
+        long decodedBytes = 0;
+        for (int place = 0; place < coders.length; place++) {
+            packer.pack(columns.get(place), coders[place], out);
+            Words.putLittleInt(out.array(), place * Integer.BYTES, out.size());
+            decodedBytes += decodedBytes(columns.get(place));
+        }
+        int checked = headBytes - Integer.BYTES;
+        Words.putLittleInt(out.array(), checked, ByteOutput.checksum(out.array(), 0, checked));
+        List<ColumnStats> bounds = new ArrayList<>(layout.bounded().size());
+        for (Column column : layout.bounded()) {
+            bounds.add(bounds(column, columns.get(layout.columns().indexOf(column))));
+        }
+        return new EncodedPage(out.toByteArray(), rows, Ints.saturatedCast(decodedBytes), bounds);
+    }
+
+    private static long decodedBytes(ColumnBuffer column) {
+        long bytes = (long) Long.BYTES * column.size();
+        if (column.isLong()) {
+            return bytes;
+        }
+        for (int row = 0; row < column.size(); row++) {
+            bytes += column.length(row);
+        }
+        return bytes;
+    }
+
+    private static ColumnStats bounds(Column column, ColumnBuffer values) {
+        if (ValueOrder.of(column.type()) != ValueOrder.INTEGERS || values.nulls() != null) {
+            return ColumnStats.of(column, values.copy());
+        }
+        long[] numbers = values.numbers();
+        long least = numbers[0];
+        long greatest = least;
+        for (int row = 1; row < values.size(); row++) {
+            least = Math.min(least, numbers[row]);
+            greatest = Math.max(greatest, numbers[row]);
+        }
+        return new ColumnStats(column.id(), 0, 0, new Value.OfLong(least), new Value.OfLong(greatest));
+    }
+}
