@@ -129,7 +129,7 @@ final class TestMirror {
     private boolean hasIndexJobs() {
         String epoch = "jobs/%010d/".formatted(state().epoch().value());
         return objects.list(epoch, "", 1000).stream()
-                .anyMatch(object -> object.key().endsWith("-index4"));
+                .anyMatch(object -> object.key().endsWith("-index5"));
     }
 
     /** Returns whether more is due within the interval, as it is after a pause that only spreads the writing of runs. */

@@ -18,7 +18,7 @@ import java.util.zip.CRC32C;
  */
 public record Entry(LogSlot slot, UUID id, UUID predecessor, Epoch epoch, UUID mirror, byte[] payload, int format) {
     /** The version of everything that a mirror stores. Every earlier one is read too. */
-    public static final int FORMAT_VERSION = 4;
+    public static final int FORMAT_VERSION = 5;
 
     /** Ends the message about a newer format, which no retry mends. */
     public static final String UPGRADE_ADVICE = "Upgrade Tidewater.";

@@ -2,8 +2,8 @@ package io.tidewater.apply.jobs;
 
 /** Each kind of job has threads of its own on a node, so none waits for another. */
 public enum JobKind {
-    COMPACTION("job4"),
-    INDEX("index4");
+    COMPACTION("job5"),
+    INDEX("index5");
 
     private final String suffix;
 
