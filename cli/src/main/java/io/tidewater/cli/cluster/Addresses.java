@@ -17,11 +17,15 @@ import io.tidewater.postgres.connection.SourceUrl;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.net.URLEncoder;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Properties;
 import java.util.stream.Collectors;
 
 /** How the owner's clients reach a cluster. */
@@ -54,11 +58,15 @@ public record Addresses(ClusterConfig config) {
                 + (config.nodes(Role.SOURCE).size() > 1 ? "&connect_timeout=2" : "");
     }
 
-    /** Finds the built-in source's leader, or the PostgreSQL database. Nodes are tried in random order, so a paused one holds up only some connections. */
-    public String sourceJdbcUrl() {
+    /** To the built-in source's leader, or the PostgreSQL database. Nodes are tried in random order, so a paused one holds up only some connections. */
+    public Connection connectToSource(Properties options) throws SQLException {
         if (PostgresMirror.isUsedBy(config)) {
-            return SourceUrl.parse(config.get(Settings.SOURCE_URL)).jdbcUrl();
+            return SourceUrl.parse(config.get(Settings.SOURCE_URL)).open(options);
         }
+        return DriverManager.getConnection(builtInSourceJdbcUrl(), options);
+    }
+
+    public String builtInSourceJdbcUrl() {
         return jdbc(config.nodes(Role.SOURCE), ClusterConfig.SOURCE_DATABASE)
                 + "&targetServerType=primary&hostRecheckSeconds=0&loadBalanceHosts=true";
     }

@@ -42,7 +42,7 @@ public final class BenchedCluster implements Cluster {
 
     @Override
     public Connection source(Properties options) throws SQLException {
-        return DriverManager.getConnection(addresses.sourceJdbcUrl(), options);
+        return addresses.connectToSource(options);
     }
 
     @Override

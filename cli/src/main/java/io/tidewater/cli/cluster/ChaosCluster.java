@@ -26,7 +26,7 @@ public final class ChaosCluster {
 
             @Override
             public Connection source(Properties options) throws SQLException {
-                return DriverManager.getConnection(addresses.sourceJdbcUrl(), options);
+                return addresses.connectToSource(options);
             }
 
             @Override

@@ -15,7 +15,6 @@ import io.tidewater.table.schema.TableSchema;
 import io.tidewater.table.state.MirrorState;
 import io.tidewater.table.state.VersionReader;
 import java.sql.Connection;
-import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -23,6 +22,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Properties;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Semaphore;
@@ -84,7 +84,7 @@ final class RangeVerifier {
 
     private void compareAtOnePosition() throws SQLException {
         ExactReader reader = Verifier.reader(config, store);
-        try (Connection connection = DriverManager.getConnection(new Addresses(config).sourceJdbcUrl());
+        try (Connection connection = new Addresses(config).connectToSource(new Properties());
                 SourceSnapshot source = SourceSnapshot.take(connection)) {
             Snapshot mirror = Verifier.snapshotAt(reader, source.position());
             Map<Integer, TableSchema> tables =

@@ -63,6 +63,24 @@ class InstallationTest extends OnEachVersion {
             UNION ALL SELECT concat(relname, relreplident) FROM pg_class WHERE relnamespace = 'public'::regnamespace""";
 
     @Test
+    void theCheckNamesTheBoundThatDecides() {
+        assertThat(String.join("\n", Readiness.check(rig.config()))).contains("past source.max_backlog (32.0 GB");
+        rig.sql("ALTER SYSTEM SET max_slot_wal_keep_size = '256MB'", "SELECT pg_reload_conf()");
+        try {
+            Eventually.until(
+                    "the setting is in force",
+                    () -> rig.query("SHOW max_slot_wal_keep_size").contains("256MB"));
+
+            assertThat(String.join("\n", Readiness.check(rig.config())))
+                    .contains("past half of max_slot_wal_keep_size (128.0 MB");
+            rig.set("source.max_backlog", "64MB");
+            assertThat(String.join("\n", Readiness.check(rig.config()))).contains("past source.max_backlog (64.0 MB");
+        } finally {
+            rig.sql("ALTER SYSTEM RESET max_slot_wal_keep_size", "SELECT pg_reload_conf()");
+        }
+    }
+
+    @Test
     void theCheckListsItsPlanAndUninstallingUndoesIt() throws IOException {
         rig.sql(
                 "CREATE TABLE plain (id int PRIMARY KEY); CREATE TABLE keyless (id int); CREATE UNLOGGED TABLE cache (id int)",

@@ -6,7 +6,9 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.tidewater.postgres.install.Readiness;
 import io.tidewater.scan.snapshot.Snapshot;
+import io.tidewater.table.schema.Attributes;
 import io.tidewater.table.schema.TableSchema;
+import io.tidewater.table.schema.UnmirroredKinds;
 import io.tidewater.testkit.Eventually;
 import io.tidewater.testkit.Slow;
 import java.io.IOException;
@@ -44,6 +46,30 @@ class OrdinaryTablesTest extends OnEachVersion {
                         "public.spread (managed by the extension citus",
                         "public.readings (managed by the extension timescaledb",
                         "public.chunk (managed by the extension timescaledb");
+    }
+
+    @Test
+    void theMirrorKnowsWhyEachTableIsLeftOutButNoExcludedName() {
+        rig.set("source.exclude_tables", "public.secret");
+        rig.allowEverythingNew();
+        rig.sql(STAND_INS, """
+                CREATE TABLE plain (id int); CREATE UNLOGGED TABLE secret (id int); CREATE TABLE parent (id int); CREATE TABLE child () INHERITS (parent);
+                CREATE TABLE mixed (id int) PARTITION BY LIST (id); CREATE TABLE warm PARTITION OF mixed FOR VALUES IN (1);
+                CREATE UNLOGGED TABLE fleeting PARTITION OF mixed DEFAULT; CREATE TABLE packed (id int) USING columnar""");
+        rig.start();
+
+        Attributes database = rig.settled().database();
+        Map.of(
+                        "parent", "a table that is inherited from",
+                        "mixed", "a table that is unlogged or foreign",
+                        "warm", "a partition of a table that is unlogged or foreign",
+                        "fleeting", "an unlogged table",
+                        "packed", "a table that is stored by the access method columnar")
+                .forEach((name, reason) -> assertThat(UnmirroredKinds.of(database, "public", name))
+                        .hasValueSatisfying(kind -> assertThat(kind).startsWith(reason)));
+        assertThat(UnmirroredKinds.of(database, "lists", "hypertable")).contains("part of an extension");
+        assertThat(List.of("plain", "child", "secret"))
+                .allMatch(name -> UnmirroredKinds.of(database, "public", name).isEmpty());
     }
 
     @Test

@@ -3,6 +3,7 @@ package io.tidewater.postgres;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assumptions.assumeThat;
 
+import io.tidewater.table.schema.TableSchema;
 import io.tidewater.testkit.Slow;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
@@ -29,17 +30,23 @@ class UnreliableKeysTest extends OnEachVersion {
     }
 
     @Test
-    void aDeferrableKeyInOnePartitionKeepsItsTableOutAndUpdatable() {
+    void aDeferrableKeyInOnePartitionCountsAsNoKey() {
         rig.sql(
                 PARTED,
+                "CREATE TABLE plain PARTITION OF t FOR VALUES IN (2); INSERT INTO t VALUES (5, 2, 'c')",
                 "CREATE TABLE old (LIKE t, PRIMARY KEY (id, at) DEFERRABLE)",
                 "INSERT INTO old VALUES (1, 1, 'a'), (2, 1, 'b')");
         rig.start();
 
-        rig.sql("ALTER TABLE t ATTACH PARTITION old DEFAULT; UPDATE t SET id = 3 - id");
+        rig.sql("ALTER TABLE t ATTACH PARTITION old DEFAULT; UPDATE t SET id = 3 - id WHERE at = 1");
+        TableSchema keyless = MirrorRig.table(rig.assertMirrored(), "t");
+        assertThat(keyless.hasRowId()).isTrue();
 
-        assertThat(rig.contents()).isEmpty();
-        rig.awaitProblem("that of a partition is deferrable");
+        rig.sql("UPDATE t SET id = 3 - id", "DELETE FROM t WHERE at = 2");
+        assertThat(MirrorRig.table(rig.assertMirrored(), "t").id()).isEqualTo(keyless.id());
+
+        rig.sql("ALTER TABLE t DETACH PARTITION old", "INSERT INTO t VALUES (6, 2, 'd')", "UPDATE t SET id = 7");
+        assertThat(MirrorRig.table(rig.assertMirrored(), "t").hasRowId()).isFalse();
     }
 
     @Test

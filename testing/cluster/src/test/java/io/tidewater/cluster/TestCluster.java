@@ -28,6 +28,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalInt;
+import java.util.Properties;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -163,7 +164,7 @@ public final class TestCluster implements AutoCloseable {
     }
 
     public Connection source() throws SQLException {
-        return DriverManager.getConnection(addresses().sourceJdbcUrl());
+        return addresses().connectToSource(new Properties());
     }
 
     /** A connection to {@code live} or {@code applied} that has reached the last commit of {@code source}. */

@@ -50,7 +50,7 @@ public final class TestNodes {
         Files.write(file, bytes);
     }
 
-    static int freePorts() {
+    public static int freePorts() {
         return PortClaims.claim(FIRST_PORT, END_OF_PORTS, NodeSpec.PORTS, NodeSpec.PORTS)
                 .orElseThrow();
     }

@@ -8,7 +8,6 @@ import io.tidewater.base.Environment;
 import io.tidewater.base.Secret;
 import io.tidewater.base.Settings;
 import io.tidewater.postgres.install.Ownership;
-import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.HashMap;
@@ -100,7 +99,7 @@ public record SourceDatabase(
     /** A connection that takes replication commands, and is {@linkplain #connectForDecoding for decoding}. */
     public SourceConnection connectForReplication(Map<String, String> driverOptions) {
         Map<String, String> options = new HashMap<>(driverOptions);
-        options.putAll(Map.of("replication", "database", "preferQueryMode", "simple", "assumeMinServerVersion", "15"));
+        options.putAll(Map.of("replication", "database", "preferQueryMode", "simple"));
         return connectForDecoding(options);
     }
 
@@ -130,8 +129,7 @@ public record SourceDatabase(
         properties.setProperty("socketTimeout", loginSeconds());
         SourceUrl address = server.map(it -> url.only(it.host())).orElse(url);
         try {
-            var link =
-                    new SourceConnection(DriverManager.getConnection(address.jdbcUrl(), properties), name, environment);
+            var link = new SourceConnection(address.open(properties), name, environment);
             try {
                 link.run(settings);
                 server.ifPresent(expected -> requireRun(link, expected));

@@ -8,14 +8,21 @@ import com.google.common.collect.ImmutableMap;
 import io.tidewater.base.UserError;
 import java.net.URLDecoder;
 import java.net.URLEncoder;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.ResultSet;
+import java.sql.SQLException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Properties;
 import java.util.StringJoiner;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.postgresql.PGConnection;
+import org.postgresql.util.PSQLState;
 
 /** A libpq URL in the JDBC driver's terms. */
 public record SourceUrl(String hosts, String database, ImmutableMap<String, String> properties) {
@@ -83,8 +90,34 @@ public record SourceUrl(String hosts, String database, ImmutableMap<String, Stri
                                 .buildOrThrow()));
     }
 
+    /**
+     * The one way to connect. A pooler would hand whatever is set on a connection to the application, so nothing is sent
+     * until it is ruled out. It greets a client before it has chosen a backend, and so must make up the process's number.
+     */
+    public Connection open(Properties driverOptions) throws SQLException {
+        var options = new Properties();
+        options.putAll(driverOptions);
+        options.setProperty("assumeMinServerVersion", "15"); // Or the driver itself begins with a SET.
+        Connection connection = DriverManager.getConnection(jdbcUrl(), options);
+        try (var statement = connection.createStatement();
+                ResultSet backend = statement.executeQuery("SELECT pg_catalog.pg_backend_pid()")) {
+            if (!backend.next()
+                    || backend.getInt(1)
+                            != connection.unwrap(PGConnection.class).getBackendPID()) {
+                throw new SQLException(
+                        "%s leads to a connection pooler, such as PgBouncer. Give the server's own address."
+                                .formatted(this),
+                        PSQLState.CONNECTION_REJECTED.getState());
+            }
+            return connection;
+        } catch (SQLException e) {
+            connection.close();
+            throw e;
+        }
+    }
+
     /** Holds the credentials. Of several hosts it picks the primary, unless it is for a {@link #standby}. */
-    public String jdbcUrl() {
+    String jdbcUrl() {
         var url = new StringJoiner(
                 "&", "jdbc:postgresql://%s/%s?".formatted(hosts, URLEncoder.encode(database, UTF_8)), "");
         properties.forEach((name, value) -> url.add(name + "=" + URLEncoder.encode(value, UTF_8)));

@@ -157,16 +157,23 @@ final class PolledFact implements Fact {
     static Fact unmirroredKinds() {
         return new PolledFact(UnmirroredKinds.TOPIC, """
                 WITH relations AS MATERIALIZED (
-                  SELECT c.oid, nspname, relname, relkind, (nspname || '.' || relname) COLLATE "default" AS name
+                  SELECT c.oid, nspname, relname, relkind, relpersistence, coalesce(pg_partition_root(c.oid), c.oid) AS root
                   FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
-                  WHERE (relkind IN ('m', 'f') OR relkind = 'r' AND relpersistence = 'u' OR relkind = 'S' AND relpersistence <> 't' AND NOT EXISTS (
-                      SELECT FROM pg_depend WHERE (classid, objid, refclassid) = (c.tableoid, c.oid, c.tableoid))) AND NOT relispartition
-                    AND nspname !~ '^tidewater_[0-9a-f]{12}$')
+                  WHERE c.oid >= 16384 AND relpersistence <> 't' AND nspname !~ '^tidewater_[0-9a-f]{12}$'
+                    AND (relkind IN ('r', 'p', 'm', 'f') OR relkind = 'S' AND NOT EXISTS (
+                      SELECT FROM pg_depend WHERE (classid, objid, refclassid) = (c.tableoid, c.oid, c.tableoid)))),
+                obstacles AS MATERIALIZED (
+                  SELECT root, split_part(split_part(@mirror@.obstacle(root), ' without ', 1), '. ', 1) AS obstacle
+                  FROM relations, CAST(nspname || '.' || relname AS text) name
+                  WHERE CASE WHEN oid = root AND NOT @mirror@.is_published(oid) THEN (name COLLATE "default" !~ (@mirror@.settings() ->> 'include_tables')
+                    OR name COLLATE "default" ~ (@mirror@.settings() ->> 'exclude_tables')) IS NOT TRUE END)
                 SELECT format('"%s"."%s"', replace(nspname, '"', '""'), replace(relname, '"', '""')),
-                  CASE relkind WHEN 'm' THEN 'a materialized view that is ' || split_part(@mirror@.obstacle(oid), ' without ', 1)
-                    WHEN 'f' THEN 'a foreign table' WHEN 'S' THEN 'a sequence' ELSE 'an unlogged table' END
-                FROM relations WHERE @mirror@.excluded_by(oid) IS NULL AND (relkind <> 'm' OR @mirror@.obstacle(oid) IS NOT NULL)
-                  AND (name !~ (@mirror@.settings() ->> 'include_tables') OR name ~ (@mirror@.settings() ->> 'exclude_tables')) IS NOT TRUE""");
+                  CASE WHEN relkind = 'f' THEN 'a foreign table' WHEN relkind = 'S' THEN 'a sequence'
+                    WHEN relkind = 'r' AND relpersistence = 'u' THEN 'an unlogged table'
+                    WHEN obstacle = 'internal' THEN 'part of an extension'
+                    WHEN relkind = 'm' THEN 'a materialized view that is ' || obstacle
+                    WHEN oid <> root THEN 'a partition of a table that is ' || obstacle ELSE 'a table that is ' || obstacle END
+                FROM relations JOIN obstacles USING (root) WHERE CASE WHEN obstacle IS NOT NULL THEN @mirror@.excluded_by(oid) IS NULL END""");
     }
 
     /** Each {@link SourceType}. */

@@ -112,7 +112,8 @@ public final class Installation {
             boolean logIsWhole = has(link, "settings") ? isIntact(link) : FormerInstallation.hasLoggedAll(link);
             installInTransaction(link, config);
             if (!logIsWhole) {
-                link.update("DELETE FROM @mirror@.receipts"); // They may be those of a dump.
+                // They may be those of a dump. pg-safeupdate demands the WHERE.
+                link.update("DELETE FROM @mirror@.receipts WHERE true");
                 SlotState.drop(link);
             }
             last.run();
@@ -258,7 +259,6 @@ public final class Installation {
                           SELECT DISTINCT coalesce(pg_partition_root(oid), oid) FROM pg_class
                           WHERE CASE WHEN relkind IN ('r', 'p') AND oid >= 16384 THEN EXISTS (SELECT FROM @mirror@.missing_grants(oid))
                             OR (NOT relispartition AND (@mirror@.identity_clash(oid) IS NOT NULL OR @mirror@.has_virtual_column(oid))) END
-                          UNION SELECT pg_partition_root(conrelid) FROM pg_constraint WHERE condeferrable AND conparentid <> 0
                         ) tables(root), @mirror@.obstacle(root) obstacle WHERE obstacle ~ '^(out of reach|in need)'
                         """, row -> Map.entry(row.getLong(1), row.getString(2))).stream()
                 .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue, (first, _) -> first, TreeMap::new));

@@ -64,6 +64,22 @@ public record LogBound(
         }
     }
 
+    /** A sentence on what will bound the slot's log. */
+    static String planned(SourceConnection link, ClusterConfig config) {
+        InstalledSettings wanted = InstalledSettings.of(config);
+        long kept = link.number("SELECT pg_size_bytes(current_setting('max_slot_wal_keep_size'))");
+        if (!wanted.guard()) {
+            return kept < 0
+                    ? "Holds log until the mirror has it, without a bound, because source.guard is off."
+                    : "Copies every table again if the mirror falls behind by max_slot_wal_keep_size (%s), because source.guard is off."
+                            .formatted(size((double) kept));
+        }
+        boolean byServer = kept >= 0 && kept / 2 < wanted.maxBacklog();
+        return "Adds a trigger to each mirrored table that refuses writes past %s (%s of log, from any database of this server), even while Tidewater is down."
+                .formatted(byServer ? "half of max_slot_wal_keep_size" : "source.max_backlog", size((double)
+                        (byServer ? kept / 2 : wanted.maxBacklog())));
+    }
+
     /** The log that counts against {@code source.max_backlog}, in bytes. */
     public static long counted(SourceConnection link) {
         return link.number(

@@ -151,9 +151,7 @@ public final class Readiness {
         try (SourceConnection _ = database.connectForReplication(Map.of())) {
             return Optional.empty();
         } catch (DatabaseException e) {
-            return Optional.of(
-                    "A replication connection fails; a pooler cannot pass one on, so give the server's own address. "
-                            + e.getMessage());
+            return Optional.of("A replication connection fails. " + e.getMessage());
         }
     }
 
@@ -184,10 +182,7 @@ public final class Readiness {
                                 + all
                                 + "JOIN pg_attribute ON attrelid = id WHERE obstacle IS NULL AND attnum > 0 AND NOT attisdropped "
                                 + "AND attnum NOT IN (SELECT attnum FROM @mirror@.mirrored_columns(id))"));
-        lines.add(
-                InstalledSettings.of(config).guard()
-                        ? "Adds a trigger to each mirrored table that refuses writes past source.max_backlog, even while Tidewater is down."
-                        : "Holds log until the mirror has it, without a bound, because source.guard is off.");
+        lines.add(LogBound.planned(link, config));
         lines.addAll(Clashes.lesser(link));
         lines.addAll(NeededCalls.drawbacks(link));
         lines.addAll(drawbacks(MinorRelease.of(link)));

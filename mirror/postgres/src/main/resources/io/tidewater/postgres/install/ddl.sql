@@ -305,9 +305,9 @@ BEGIN
   RETURN NULL;
 END $$;
 
--- For capture: the tables that on_commit could not announce.
+-- For capture: the tables that on_commit could not announce. pg-safeupdate demands the WHERE.
 CREATE OR REPLACE FUNCTION @mirror@.left_at_commit () RETURNS SETOF oid LANGUAGE sql AS $$
-  WITH hooks AS (DELETE FROM @mirror@.at_commit RETURNING *)
+  WITH hooks AS (DELETE FROM @mirror@.at_commit WHERE true RETURNING *)
   SELECT root FROM hooks, @mirror@.affected_by(relations || @mirror@.users_of(types)) root
 $$;
 

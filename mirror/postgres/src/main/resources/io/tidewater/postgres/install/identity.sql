@@ -1,7 +1,6 @@
 -- Replica identities.
 -- Whether an identity makes PostgreSQL log the old key of each deleted row, and of each row whose key changes.
-CREATE OR REPLACE FUNCTION @mirror@.identity_suffices (root oid, leaf oid, kind "char", index name) RETURNS boolean LANGUAGE plpgsql STABLE AS $$
-DECLARE key smallint[] := @mirror@.key(root);
+CREATE OR REPLACE FUNCTION @mirror@.identity_suffices (root oid, key smallint[], leaf oid, kind "char", index name) RETURNS boolean LANGUAGE plpgsql STABLE AS $$
 BEGIN
   IF kind <> 'i' AND (kind <> 'd' OR leaf = root) THEN RETURN kind = 'f' OR (kind = 'd' AND key <> '{}'); END IF;
   -- A partition may have kept a primary key of its own, beside a unique one that serves its table's.
@@ -23,19 +22,19 @@ CREATE OR REPLACE FUNCTION @mirror@.losing_identity () RETURNS SETOF oid LANGUAG
 $$;
 
 -- The identity that a leaf needs in place of the given one, or null if that will do.
-CREATE OR REPLACE FUNCTION @mirror@.identity_needed (root oid, leaf oid, kind "char", index name) RETURNS "char" LANGUAGE plpgsql STABLE AS $$
+CREATE OR REPLACE FUNCTION @mirror@.identity_needed (root oid, key smallint[], leaf oid, kind "char", index name) RETURNS "char" LANGUAGE plpgsql STABLE AS $$
 BEGIN RETURN CASE
-  WHEN @mirror@.identity_suffices(root, leaf, kind, index)
+  WHEN @mirror@.identity_suffices(root, key, leaf, kind, index)
     THEN CASE WHEN kind <> 'i' THEN NULL WHEN leaf NOT IN (SELECT @mirror@.losing_identity()) THEN NULL
-      WHEN @mirror@.identity_suffices(root, leaf, 'd', NULL) THEN 'd' ELSE 'f' END
+      WHEN @mirror@.identity_suffices(root, key, leaf, 'd', NULL) THEN 'd' ELSE 'f' END
   -- Other publications may rely on an index, and only FULL serves them too.
-  WHEN @mirror@.identity_suffices(root, leaf, 'd', NULL) AND (kind = 'n' OR index IS NULL OR @mirror@.has_virtual_column(root)) THEN 'd'
+  WHEN @mirror@.identity_suffices(root, key, leaf, 'd', NULL) AND (kind = 'n' OR index IS NULL OR @mirror@.has_virtual_column(root)) THEN 'd'
   ELSE 'f' END;
 END $$;
 
 CREATE OR REPLACE FUNCTION @mirror@.needs_old_rows (root oid, leaf oid) RETURNS boolean LANGUAGE plpgsql STABLE AS $$
 BEGIN RETURN (
-  SELECT @mirror@.identity_needed(root, leaf, relreplident, @mirror@.identity_index(leaf)) IS NOT DISTINCT FROM 'f'
+  SELECT @mirror@.identity_needed(root, @mirror@.key(root), leaf, relreplident, @mirror@.identity_index(leaf)) IS NOT DISTINCT FROM 'f'
   FROM pg_class WHERE oid = leaf LIMIT 1);
 END $$;
 
@@ -65,15 +64,16 @@ END $$;
 
 -- Whether a published table's updates fail, or do not say which row they changed.
 CREATE OR REPLACE FUNCTION @mirror@.lacks_identity (leaf oid) RETURNS boolean LANGUAGE plpgsql STABLE AS $$
+DECLARE root oid := coalesce(pg_partition_root(leaf), leaf);
 BEGIN RETURN EXISTS (SELECT FROM pg_class WHERE oid = leaf AND CASE WHEN relkind = 'r' AND relreplident <> 'f' AND @mirror@.is_published(leaf)
-  THEN NOT @mirror@.identity_suffices(coalesce(pg_partition_root(leaf), leaf), leaf, relreplident, @mirror@.identity_index(leaf)) END);
+  THEN NOT @mirror@.identity_suffices(root, @mirror@.declared_key(root), leaf, relreplident, @mirror@.identity_index(leaf)) END);
 END $$;
 
 -- Whether a leaf still has REPLICA IDENTITY FULL for the mirror's sake, which no longer needs it.
 CREATE OR REPLACE FUNCTION @mirror@.has_spare_identity (root oid, leaf pg_class) RETURNS boolean LANGUAGE plpgsql STABLE AS $$
 BEGIN
   IF leaf.relkind <> 'r' OR leaf.relreplident <> 'f' THEN RETURN false; END IF;
-  RETURN (SELECT coalesce(@mirror@.identity_needed(root, leaf.oid, own, own_index), own) <> 'f'
+  RETURN (SELECT coalesce(@mirror@.identity_needed(root, @mirror@.key(root), leaf.oid, own, own_index), own) <> 'f'
     FROM @mirror@.own_identity(leaf, @mirror@.note(leaf.oid)));
 END $$;
 
@@ -81,19 +81,21 @@ END $$;
 CREATE OR REPLACE FUNCTION @mirror@.broken_by_full (root oid, also_spare boolean) RETURNS text LANGUAGE plpgsql STABLE AS $$
 DECLARE
   leaf pg_class;
+  key smallint[];
   line oid[];
   identity record;
   clash text;
 BEGIN
   IF NOT EXISTS (SELECT FROM pg_publication WHERE pubname <> '@mirror@') AND NOT EXISTS (SELECT FROM pg_subscription_rel) THEN RETURN NULL; END IF;
+  key := @mirror@.key(root);
   FOR leaf IN SELECT * FROM pg_class c WHERE oid = ANY (ARRAY(SELECT @mirror@.leaves(root)))
-    AND (relreplident <> 'd' OR (SELECT @mirror@.key(root)) = '{}'
+    AND (relreplident <> 'd' OR key = '{}'
       OR relispartition AND EXISTS (SELECT FROM pg_constraint WHERE conrelid = c.oid AND contype = 'p' AND conparentid = 0))
     AND EXISTS (SELECT FROM pg_index WHERE indrelid = c.oid AND indisunique)
   LOOP
     identity := @mirror@.own_identity(leaf, @mirror@.note(leaf.oid));
     CONTINUE WHEN NOT (also_spare AND leaf.relreplident = 'f')
-      AND @mirror@.identity_needed(root, leaf.oid, identity.own, identity.own_index) IS DISTINCT FROM 'f';
+      AND @mirror@.identity_needed(root, key, leaf.oid, identity.own, identity.own_index) IS DISTINCT FROM 'f';
     CONTINUE WHEN NOT (identity.own_index IS NOT NULL OR (identity.own = 'd'
         AND EXISTS (SELECT FROM pg_index WHERE indrelid = leaf.oid AND indisprimary AND indimmediate)));
     line := leaf.oid || ARRAY(SELECT relid::oid FROM pg_partition_ancestors(leaf.oid));
@@ -120,14 +122,14 @@ END $$;
 
 -- Sets a leaf's identity, or gives it back the one that it had. Returns its note as it must then be.
 -- A spare FULL that does no harm is not worth a wait for an exclusive lock, as behind pg_dump. Capture sees to it later.
-CREATE OR REPLACE FUNCTION @mirror@.fit_identity (root oid, leaf pg_class, wanted boolean, full_may_stay boolean, INOUT note @mirror@.table_note) LANGUAGE plpgsql AS $$
+CREATE OR REPLACE FUNCTION @mirror@.fit_identity (root oid, key smallint[], leaf pg_class, wanted boolean, full_may_stay boolean, INOUT note @mirror@.table_note) LANGUAGE plpgsql AS $$
 DECLARE
   own "char";
   own_index name;
   needed "char";
 BEGIN
   SELECT * INTO own, own_index FROM @mirror@.own_identity(leaf, note);
-  needed := CASE WHEN wanted THEN @mirror@.identity_needed(root, leaf.oid, own, own_index) END;
+  needed := CASE WHEN wanted THEN @mirror@.identity_needed(root, key, leaf.oid, own, own_index) END;
   IF full_may_stay AND leaf.relreplident = 'f' AND coalesce(needed, own) <> 'f' THEN
     PERFORM FROM pg_locks WHERE locktype = 'relation' AND pid = pg_backend_pid() AND mode = 'AccessExclusiveLock' AND relation IN (root, leaf.oid);
     IF NOT FOUND THEN needed := 'f'; END IF;

@@ -61,6 +61,7 @@ DECLARE
   full_clashes boolean;
   full_may_stay boolean;
   parts oid[];
+  key smallint[];
   divergent oid[];
   part pg_class;
   arrivals oid[];
@@ -93,6 +94,7 @@ BEGIN
     END IF;
   END IF;
   parts := @mirror@.parts(root);
+  key := @mirror@.key(root);
   full_clashes := wanted AND @mirror@.broken_by_full(root, true) IS NOT NULL;
   full_may_stay := wanted AND NOT full_clashes AND NOT @mirror@.has_virtual_column(root);
   IF NOT patiently AND NOT full_clashes AND cardinality(parts) > 1 THEN
@@ -104,7 +106,7 @@ BEGIN
   FOR part IN SELECT * FROM pg_class WHERE oid = ANY (parts) AND relkind IN ('r', 'p') AND (wanted OR @mirror@.owns(oid)) ORDER BY oid <> root LOOP
     note := @mirror@.note_denials(part.oid, CASE WHEN part.oid = root THEN parts[2:] || divergent ELSE '{}' END, arrivals, @mirror@.note(part.oid));
     IF part.relkind = 'r' AND (wanted OR patiently) THEN
-      note := @mirror@.fit_identity(root, part, wanted, full_may_stay, note);
+      note := @mirror@.fit_identity(root, key, part, wanted, full_may_stay, note);
     END IF;
     IF wanted OR patiently OR num_nonnulls(note.hidden, note.excluded_by) > 0
       OR note.came_empty IS DISTINCT FROM (@mirror@.note(part.oid)).came_empty OR EXISTS (SELECT FROM @mirror@.refilled_columns(part.oid))
@@ -117,6 +119,11 @@ BEGIN
     END IF;
     unfit := unfit OR (wanted AND @mirror@.lacks_identity(part.oid));
   END LOOP;
+  -- A partition has brought a deferrable key, so those that this DDL has not locked must log their old rows too.
+  IF wanted AND NOT patiently AND key <> @mirror@.declared_key(root) THEN
+    PERFORM @mirror@.emit(json_build_object('kind', 'doubted', 'oid', root::bigint))
+    WHERE EXISTS (SELECT FROM pg_class WHERE oid = ANY (ARRAY(SELECT @mirror@.leaves(root))) AND relreplident <> 'f');
+  END IF;
   -- Its identity could not be set in this transaction, so the log will lack its changes for a while.
   IF unfit THEN
     PERFORM @mirror@.unpublish(root, true);

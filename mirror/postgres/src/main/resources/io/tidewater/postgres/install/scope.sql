@@ -57,15 +57,26 @@ CREATE OR REPLACE FUNCTION @mirror@.mirrored_columns (root oid) RETURNS SETOF pg
   SELECT * FROM @mirror@.allowed_columns(root) WHERE NOT @mirror@.names_objects(atttypid)
 $$;
 
--- Empty unless the mirror can rely on the primary key: a deferrable one may hold a value twice for a while, and so may
+-- Empty unless the table's own primary key is one to rely on: a deferrable one may hold a value twice for a while, and so may
 -- one that some partition still lacks. So may one of text, once converted, if the encoding has two codes for a character.
-CREATE OR REPLACE FUNCTION @mirror@.key (root oid) RETURNS smallint[] LANGUAGE plpgsql STABLE AS $$
+CREATE OR REPLACE FUNCTION @mirror@.declared_key (root oid) RETURNS smallint[] LANGUAGE plpgsql STABLE AS $$
 BEGIN RETURN (
   SELECT coalesce((
     SELECT conkey FROM pg_constraint JOIN pg_index ON indexrelid = conindid
     WHERE conrelid = root AND contype = 'p' AND NOT condeferrable AND indisvalid
       AND conkey <@ ARRAY(SELECT attnum FROM @mirror@.mirrored_columns(root) WHERE getdatabaseencoding() NOT IN ('EUC_JP', 'EUC_JIS_2004', 'EUC_TW')
         OR attcollation = 0 AND (attlen > 0 OR atttypid IN ('numeric'::regtype, 'bytea'::regtype))) LIMIT 1), '{}'));
+END $$;
+
+-- The key that the mirror goes by. A partition's part of it may be deferrable though the table's is not.
+-- This reads all partitions' constraints, so a loop over partitions asks for it once.
+CREATE OR REPLACE FUNCTION @mirror@.key (root oid) RETURNS smallint[] LANGUAGE plpgsql STABLE AS $$
+DECLARE declared smallint[] := @mirror@.declared_key(root);
+BEGIN
+  IF declared = '{}' OR pg_partition_root(root) IS NULL THEN RETURN declared; END IF;
+  RETURN CASE WHEN EXISTS (SELECT FROM pg_constraint own WHERE conparentid > 0 AND CASE WHEN condeferrable AND contype IN ('p', 'u')
+    THEN pg_partition_root(conrelid) = root AND EXISTS (SELECT FROM pg_constraint WHERE oid = own.conparentid AND contype = 'p') END)
+  THEN '{}' ELSE declared END;
 END $$;
 
 -- PostgreSQL refuses to update a published table that has one of these under REPLICA IDENTITY FULL.
@@ -147,11 +158,6 @@ BEGIN
   parts := @mirror@.parts(root);
   irregularity := (SELECT max(reason) FROM @mirror@.irregular_tables() WHERE relation = ANY (parts) AND reason <> 'internal');
   IF irregularity IS NOT NULL THEN RETURN irregularity; END IF;
-  IF cardinality(parts) > 1 AND EXISTS (SELECT FROM pg_constraint own JOIN pg_constraint parent ON parent.oid = own.conparentid
-    WHERE own.conrelid = ANY (parts) AND own.condeferrable AND parent.contype = 'p' AND NOT parent.condeferrable) AND @mirror@.key(root) <> '{}'
-  THEN
-    RETURN 'in need of one kind of primary key: that of a partition is deferrable, and its own is not. Make them alike, or exclude it';
-  END IF;
   clash := @mirror@.identity_clash(root);
   IF clash IS NOT NULL THEN
     RETURN format('in need of REPLICA IDENTITY FULL, under which %s. Give it a primary key, or exclude it', clash);

@@ -3,7 +3,7 @@ package io.tidewater.table.schema;
 import io.tidewater.pgsql.lexer.Quoting;
 import java.util.Optional;
 
-/** The source's relations that are not mirrored because their changes are not in its log. Excluded ones are not among them, nor is an {@link OwnedSequence}. */
+/** The source's relations that are left out, each with its reason. Excluded ones are not among them, nor is an {@link OwnedSequence}. */
 public final class UnmirroredKinds {
     public static final String TOPIC = "unmirrored";
 

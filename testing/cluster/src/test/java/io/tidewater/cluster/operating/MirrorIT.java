@@ -91,7 +91,7 @@ class MirrorIT {
                 0.1,
                 OffsetDateTime.parse("1969-12-31T23:59:59.000001Z"),
                 LocalDate.of(2027, 1, 4));
-        try (Connection source = DriverManager.getConnection(cluster.addresses().sourceJdbcUrl() + options);
+        try (Connection source = DriverManager.getConnection(cluster.addresses().builtInSourceJdbcUrl() + options);
                 Connection live =
                         DriverManager.getConnection(cluster.addresses().mirrorJdbcUrl("live", 1) + options)) {
             update(
