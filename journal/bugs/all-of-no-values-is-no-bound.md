@@ -1,6 +1,6 @@
 # `ALL` of no values can pass a feed's gap
 
-**Found by** an independent tester (a model), on the fix for `_position > ALL (subquery)`. It is open.
+**Found by** an independent tester (a model), on the fix for `_position > ALL (subquery)`. [Such forms are now refused](feed-bounds-are-plain.md).
 
 **How it showed.** `_position > ALL (ARRAY(…))` of no rows, and `(_position, _sequence) > ALL (subquery)` without rows, return the entries that are kept with no `72000`. 0.5.0 does the same.
 

@@ -8,6 +8,6 @@
 
 **Fix.** The search for the reader's row is repeated for the rows that give its keys, and the default counts where it finds none. Those rows must owe nothing to the feed, and no outer join may put nulls in their place. A lateral outer join without the feed is run as it is.
 
-**Still open.** The default always counts if the keys come from two tables joined through the feed, or if an outer join after the feed is lateral or calls a function. A subquery that calls one is [now computed as it stands](feed-bounds-were-estimated.md).
+**Open until [such bounds were refused](feed-bounds-are-plain.md).** The default always counts if the keys come from two tables joined through the feed, or if an outer join after the feed is lateral or calls a function. A subquery that calls one is [now computed as it stands](feed-bounds-were-estimated.md).
 
 **Tests.** `FeedHistoryIT.aDefaultStopsOnlyTheReadersWhoTakeIt`. `aDefaultThatNoReaderTakesStopsNobodyHoweverTheReaderIsFound` has the function.

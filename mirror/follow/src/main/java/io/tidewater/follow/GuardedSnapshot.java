@@ -1,6 +1,5 @@
 package io.tidewater.follow;
 
-import com.google.common.collect.Range;
 import io.tidewater.base.Position;
 import io.tidewater.scan.Cancellation;
 import io.tidewater.scan.Scan;
@@ -51,8 +50,8 @@ record GuardedSnapshot(MirrorSnapshot snapshot, Cancellation guard) implements S
     }
 
     @Override
-    public List<Range<Long>> lostStarts(int tableId, int columnId) {
-        return snapshot.lostStarts(tableId, columnId);
+    public boolean feedHasBreaks(int tableId) {
+        return snapshot.feedHasBreaks(tableId);
     }
 
     @Override

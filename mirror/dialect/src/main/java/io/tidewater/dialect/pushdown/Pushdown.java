@@ -152,7 +152,7 @@ public final class Pushdown {
     }
 
     /** The least or the greatest value is one of the values. */
-    static Optional<Expr> picked(Projection total) {
+    private static Optional<Expr> picked(Projection total) {
         return total.value() instanceof Aggregate call
                         && PICKING.contains(call.function())
                         && call.arguments().size() == 1

@@ -1,141 +1,146 @@
 package io.tidewater.query.plan;
 
-import static java.util.Objects.requireNonNull;
-
-import io.tidewater.dialect.Relation;
+import io.tidewater.dialect.ScanPlan;
 import io.tidewater.dialect.plan.Expr;
 import io.tidewater.dialect.plan.Plan;
-import io.tidewater.dialect.pushdown.LowerBounds;
-import io.tidewater.dialect.pushdown.SubqueryBounds;
+import io.tidewater.dialect.plan.Slot;
+import io.tidewater.dialect.pushdown.FeedColumns;
 import io.tidewater.engine.result.Answer;
 import io.tidewater.pgsql.PgException;
-import io.tidewater.query.system.Mirrored;
 import io.tidewater.scan.ScanRequest;
 import io.tidewater.scan.snapshot.FeedChecks;
 import io.tidewater.table.filter.Filter;
 import io.tidewater.table.metalog.ChangeColumns;
-import io.tidewater.table.schema.Value;
 import io.tidewater.table.vector.LongVector;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Function;
 
-/** Computes first the values that say where a read of a feed begins. Only its scan can tell whether entries are missing there. */
+/**
+ * Keeps a reader of a feed from passing missing entries unawares. A scan that is told where it begins fails if it lacks an
+ * entry from there on, so the rest of the query may do anything with its rows. Any other scan gives what is kept, so the query
+ * must not pick those rows by position or time.
+ */
 public final class FeedBounds {
-    /** The bounds that one step puts on all rows of a scan. */
-    private record Conjuncts(Plan step, Plan.Scan scan) {}
+    private static final Set<Integer> BOUNDED = Set.of(ChangeColumns.POSITION.id(), ChangeColumns.COMMIT_TIME.id());
+
+    private static final String PLAIN_FORM =
+            "In the WHERE that reads the feed, write _position > a constant, a parameter or an uncorrelated subquery of type bigint."
+                    + " To read all that is kept, write _position >= the oldest_position of tidewater.tables.";
+
+    private record Read(Plan.Scan step, ScanRequest request) {
+        List<Slot> columns() {
+            return step.slots().stream()
+                    .filter(slot -> BOUNDED.contains(step.column(slot).id()))
+                    .toList();
+        }
+    }
 
     private FeedBounds() {}
 
-    /** @param run answers a subquery, at the query's own position */
+    /**
+     * Computes the bounds that subqueries give, so that the scans are told of them.
+     *
+     * @param run answers a subquery, at the query's own position
+     * @throws PgException if the query could pass missing entries
+     */
     public static BoundQuery settle(BoundQuery query, Function<BoundQuery, Answer> run) {
         if (!query.readsFeed()) {
             return query;
         }
-        QueryPlan plan = query.plan();
-        BoundQuery result = SubqueryBounds.settle(
-                        plan.translation().plan(),
-                        (table, column) -> ordersEntries(plan, table, column),
-                        subquery -> valueOf(subquery, query, run, false))
-                .map(settled -> query.with(plan.derived(settled)))
+        List<Read> reads = reads(query);
+        List<Slot> columns =
+                reads.stream().flatMap(read -> read.columns().stream()).toList();
+        // An error's text could show a hidden row that the query itself never comes to.
+        boolean needsBounds =
+                !query.plan().translation().hidesRows() && reads.stream().anyMatch(read -> mayMissEntries(read, query));
+        BoundQuery settled = new FeedColumns(query.plan().translation().plan(), columns)
+                .withKnownBounds(subquery -> valueOf(query.with(query.plan().derived(subquery)), run, needsBounds))
+                .map(plan -> query.with(query.plan().derived(plan)))
                 .orElse(query);
-        // As within a scan, the latest of a step's plain bounds counts.
-        Map<Conjuncts, Filter> plain = new HashMap<>();
-        for (LowerBounds.Bound bound : LowerBounds.in(
-                result.plan().translation().plan(),
-                (table, column) -> ordersEntries(plan, table, column),
-                (table, column) -> query.scope().snapshot().lostStarts(idOf(plan, table), column.id()),
-                result.requests().stream().anyMatch(request -> passesGapsInSilence(request, query)))) {
-            Optional<Filter> start = startOf(bound, query, run);
-            if (bound.conjunctOf().isPresent()) {
-                var conjuncts = new Conjuncts(bound.conjunctOf().get(), bound.scan());
-                start.ifPresent(from -> plain.merge(conjuncts, from, Filter::and));
-            } else {
-                start.ifPresent(from -> check(bound.scan(), from, query));
-            }
-        }
-        plain.forEach((conjuncts, from) -> check(conjuncts.scan(), from, query));
-        return result;
+        reads(settled).forEach(read -> requirePlainBounds(read, settled));
+        return settled;
     }
 
-    /** For a scan of the companion's, which may keep a bound to itself. Nobody would then be told of missing entries. */
+    /** For a scan of the companion's, which may keep a condition to itself. */
     public static void requireOwnStart(BoundQuery scan) {
-        for (ScanRequest request : scan.requests()) {
-            if (passesGapsInSilence(request, scan)
-                    && (request.uses(ChangeColumns.POSITION.id()) || request.uses(ChangeColumns.COMMIT_TIME.id()))) {
-                throw PgException.unsupported(
-                                "in a statement that needs the companion, reading a change feed that lacks older entries without a plain bound")
-                        .withHint(
-                                "Add _position >= a constant or a parameter, such as oldest_position of tidewater.tables.");
+        for (Read read : reads(scan)) {
+            if (mayMissEntries(read, scan) && BOUNDED.stream().anyMatch(read.request()::uses)) {
+                throw refusal(
+                        "in a statement that needs the companion, using _position or _commit_time without a bound");
             }
         }
     }
 
-    private static boolean passesGapsInSilence(ScanRequest request, BoundQuery query) {
-        return request.feed()
-                && !FeedChecks.hasStart(request.filter())
-                && (hasLostStarts(request.tableId(), ChangeColumns.POSITION.id(), query)
-                        || (request.uses(ChangeColumns.COMMIT_TIME.id())
-                                && hasLostStarts(request.tableId(), ChangeColumns.COMMIT_TIME.id(), query)));
-    }
-
-    private static boolean hasLostStarts(int table, int columnId, BoundQuery query) {
-        return !query.scope().snapshot().lostStarts(table, columnId).isEmpty();
-    }
-
-    private static Optional<Filter> startOf(
-            LowerBounds.Bound bound, BoundQuery query, Function<BoundQuery, Answer> run) {
-        int table = idOf(query.plan(), bound.scan().table());
-        boolean lacksEntries = hasLostStarts(table, bound.columnId(), query);
-        if (!lacksEntries && bound.conjunctOf().isEmpty()) {
-            return Optional.empty();
-        }
-        return valueOf(bound.least(), query, run, lacksEntries)
-                                .map(Expr::constant)
-                                .orElse(null)
-                        instanceof Long least
-                ? Optional.of(Filter.above(bound.columnId(), new Value.OfLong(least), bound.inclusive()))
-                : Optional.empty();
-    }
-
-    /** Plans a scan that begins there, which fails if entries are missing. */
-    private static void check(Plan.Scan scan, Filter from, BoundQuery query) {
-        int table = idOf(query.plan(), scan.table());
-        var _ = query.scope().snapshot().plan(new ScanRequest(table, true, List.of(), from, null, List.of()));
-    }
-
-    private static int idOf(QueryPlan plan, Relation.Table table) {
-        return requireNonNull(plan.namespace().mirrored(table)).schema().id();
-    }
-
-    private static boolean ordersEntries(QueryPlan plan, Relation.Table table, Relation.Attribute column) {
-        Mirrored mirrored = plan.namespace().mirrored(table);
-        return mirrored != null
-                && mirrored.feed()
-                && (column.id() == ChangeColumns.POSITION.id() || column.id() == ChangeColumns.COMMIT_TIME.id());
-    }
-
-    /** @param isNeeded whether entries could be missed unless it is known */
-    private static Optional<Expr> valueOf(
-            Plan.Select subquery, BoundQuery query, Function<BoundQuery, Answer> run, boolean isNeeded) {
-        try (Answer answer = run.apply(query.with(query.plan().derived(subquery)))) {
-            var batch = answer.next();
-            if (batch == null) {
-                return Optional.empty();
+    private static void requirePlainBounds(Read read, BoundQuery query) {
+        Plan.Select plan = query.plan().translation().plan();
+        if (mayMissEntries(read, query)) {
+            var columns = new FeedColumns(plan, read.columns());
+            // What one scan leaves out by an upper bound is what another keeps, as with EXCEPT.
+            if (columns.hasOtherCondition() || (columns.hasUpperBound() && isReadTwice(read, query))) {
+                throw refusal("this condition on _position or _commit_time");
             }
-            var column = (LongVector) batch.columns().getFirst();
-            return Optional.of(new Expr.Constant(
-                    column.isNull(0) ? null : column.get(0),
-                    subquery.slots().getFirst().type()));
+        } else if (read.request().filter().equals(Filter.FALSE)
+                && hasBreaks(read, query)
+                && new FeedColumns(plan, read.columns())
+                        .knownBounds()
+                        .anyMatch(bound -> query.binding().evaluator().value(bound) == null)) {
+            throw refusal("a null bound of _position or _commit_time");
+        }
+    }
+
+    private static boolean isReadTwice(Read read, BoundQuery query) {
+        return reads(query).stream()
+                        .filter(other ->
+                                other.request().tableId() == read.request().tableId())
+                        .count()
+                > 1;
+    }
+
+    private static boolean mayMissEntries(Read read, BoundQuery query) {
+        return !FeedChecks.hasStart(read.request().filter()) && hasBreaks(read, query);
+    }
+
+    private static boolean hasBreaks(Read read, BoundQuery query) {
+        return query.scope().snapshot().feedHasBreaks(read.request().tableId());
+    }
+
+    private static List<Read> reads(BoundQuery query) {
+        QueryPlan plan = query.plan();
+        return plan.translation().scans().stream()
+                .filter(scan -> plan.requestIndex(scan.index()) >= 0)
+                .map(scan -> read(scan, query))
+                .filter(read -> read.request().feed())
+                .toList();
+    }
+
+    private static Read read(ScanPlan scan, BoundQuery query) {
+        return new Read(scan.step(), query.requests().get(query.plan().requestIndex(scan.index())));
+    }
+
+    private static PgException refusal(String what) {
+        return PgException.unsupported(what + ", on a change feed that lacks entries or after positions were skipped,")
+                .withHint(PLAIN_FORM);
+    }
+
+    /** @param isNeeded whether its error says more than the refusal that would follow */
+    private static Optional<Expr> valueOf(BoundQuery subquery, Function<BoundQuery, Answer> run, boolean isNeeded) {
+        try (Answer answer = run.apply(subquery)) {
+            return Optional.ofNullable(answer.next())
+                    .map(batch -> (LongVector) batch.columns().getFirst())
+                    .map(column -> new Expr.Constant(
+                            column.isNull(0) ? null : column.get(0),
+                            subquery.plan()
+                                    .translation()
+                                    .plan()
+                                    .slots()
+                                    .getFirst()
+                                    .type()));
         } catch (PgException e) {
             // The query itself fails with these only if it comes to need the value.
-            if (!e.state().code().startsWith("21") && !e.state().code().startsWith("22")) {
+            if (isNeeded || !(e.code().startsWith("21") || e.code().startsWith("22"))) {
                 throw e;
-            } else if (isNeeded) {
-                // Its text may show a row that the user cannot see.
-                throw LowerBounds.unchecked();
             }
             return Optional.empty();
         }

@@ -8,7 +8,6 @@ import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import io.tidewater.follow.LapsedFeed;
 import io.tidewater.follow.MirrorFollower;
-import io.tidewater.testkit.KnownBug;
 import io.tidewater.testkit.ResultRows;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -16,6 +15,7 @@ import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.sql.Types;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -32,7 +32,9 @@ class FeedBoundsTest {
     private static final long SEEDS = Long.getLong("seeds", 150);
     private static final String KEPT = "[50, 60, 70]";
     private static final String MISSED = "ERROR 72000";
-    private static final Set<String> REFUSALS = Set.of(MISSED, "ERROR 0A000");
+    private static final String REFUSED = "ERROR 0A000";
+    private static final String NULL_BOUND = "ERROR 0A000 for a null";
+    private static final Set<String> REFUSALS = Set.of(MISSED, REFUSED);
 
     @TempDir
     static Path dir;
@@ -77,7 +79,9 @@ class FeedBoundsTest {
                 if (table.equals("lapsed")) {
                     ofLapsed.add(got);
                 }
-                if (!got.equals(due) && (isPlain || table.equals("whole") || !REFUSALS.contains(got))) {
+                boolean mayFail = table.equals("lapsed")
+                        && (isPlain ? got.equals(NULL_BOUND) : REFUSALS.contains(got) || got.equals(NULL_BOUND));
+                if (!got.equals(due) && !mayFail) {
                     faults.add("seed %d: %s in place of %s from %s with %s"
                             .formatted(seed, got, due, bound.overFeedOf(table), bound.parameters()));
                 }
@@ -90,62 +94,126 @@ class FeedBoundsTest {
     @ParameterizedTest
     @ValueSource(
             strings = {
-                "coalesce((SELECT last FROM readers r WHERE r.name = s.name), s.start)",
-                "coalesce((SELECT last FROM readers r WHERE r.name = lower(s.name)), 0)",
-                "(SELECT last FROM readers r WHERE r.name = s.name UNION ALL SELECT 0 ORDER BY 1 DESC LIMIT 1)",
-                "(SELECT coalesce(m, 0) FROM (SELECT max(last) AS m FROM readers r WHERE r.name = s.name) u)",
-                "ALL (SELECT last FROM readers r WHERE r.name = s.name)",
-                "(SELECT 40 * count(*) FROM readers r WHERE r.name = s.name)"
+                "FEED WHERE _position > LAST",
+                "FEED WHERE LAST < _position AND _position <= 70",
+                "FEED WHERE _position > LAST::numeric",
+                "FEED WHERE _position BETWEEN LAST + 1 AND 70",
+                "FEED WHERE (_position, _sequence) > (LAST + 1, 0)",
+                "FEED WHERE _position > (SELECT LAST)",
+                "FEED WHERE _position > (SELECT LAST::text)::bigint",
+                "FEED WHERE _position > coalesce((SELECT last FROM readers WHERE name = 'stale'), LAST)",
+                "FEED WHERE _position > (WITH r AS MATERIALIZED (SELECT LAST) TABLE r)",
+                "FEED WHERE _position > (SELECT max(_position) FROM \"whole$changes\" WHERE _position <= LAST)",
+                "FEED WHERE _commit_time > (SELECT timestamp 'epoch') + LAST * interval '1 microsecond'",
+                "FEED WHERE _position > LAST AND _position % 10 = 0",
+                "FEED JOIN keen_readers ON _position > last WHERE _position > LAST",
+                "views.lapsed WHERE _position > (SELECT LAST)"
             })
-    void aBoundThatOwesNothingToTheEntriesStopsOnlyThoseWhoAreBehind(String bound) {
-        String query = "SELECT id FROM subscribers s, \"lapsed$changes\" WHERE s.name = ? AND _position > " + bound;
-
-        assertThat(outcome(query, List.of("prompt"))).isEqualTo(KEPT);
-        assertThat(outcome(query, List.of("stale"))).isEqualTo(MISSED);
+    void aPlainBoundStopsOnlyAReaderWhoIsBehind(String rest) {
+        assertThat(outcome(ofLapsed(rest, LapsedFeed.LAST_EXPIRED), List.of())).isEqualTo(KEPT);
+        assertThat(outcome(ofLapsed(rest, LapsedFeed.BEHIND), List.of())).isEqualTo(MISSED);
     }
 
     @ParameterizedTest
     @ValueSource(
             strings = {
-                "WHERE _position > (SELECT 25 * count(*) FROM readers WHERE name = 'prompt' AND id > 0)",
-                "WHERE _position > (SELECT DISTINCT coalesce(max(last), 0) FROM readers WHERE name = 'prompt' AND id > 45)",
-                "WHERE _position > (SELECT coalesce(last, 0) FROM readers WHERE name = 'prompt' AND id > 0 GROUP BY ROLLUP (last) ORDER BY 1 LIMIT 1)",
-                "JOIN readers ON name = 'prompt' GROUP BY id, ROLLUP (last) HAVING max(_position) > coalesce(last, 0)",
-                "WHERE _position > ALL (SELECT last FROM readers WHERE name = 'prompt' AND id > 45)",
-                "WHERE _commit_time >= ALL (SELECT at FROM readers WHERE name = 'prompt' AND id > 45)",
-                "LEFT JOIN LATERAL (SELECT last FROM keen_readers WHERE id > 45) r ON true WHERE _position > CASE WHEN last IS NULL THEN 0 ELSE last END",
-                "WHERE _position > (SELECT 2 * min(last) - max(last) FROM keen_readers WHERE id > 0)",
-                "CROSS JOIN readers r LEFT JOIN LATERAL (SELECT r.last AS n) l ON id > 45 WHERE _position > coalesce(n, 0) AND name = 'prompt'"
+                "FEED WHERE NULL IS NULL OR _position > NULL",
+                "FEED WHERE _position > LAST OR id = 50",
+                "FEED WHERE _position > ALL ('{}')",
+                "FEED WHERE (_position, _sequence) > ALL (SELECT last, 0 FROM readers WHERE name = 'stale')",
+                "FEED WHERE _position IN (SELECT last FROM readers)",
+                "FEED WHERE _position NOT IN (SELECT last FROM readers WHERE name = 'late')",
+                "FEED WHERE _position <> LAST",
+                "FEED WHERE _position - LAST > 0",
+                "FEED WHERE _position > LAST + 0 * id",
+                "FEED WHERE _position > LAST + 0 * random()",
+                "FEED WHERE _commit_time + '1 day' > '1900-01-01'",
+                "FEED WHERE (ARRAY[1])[sign(_position - LAST)::int] IS NOT NULL",
+                "FEED WHERE LAST < ANY (ARRAY[_position, 0])",
+                "FEED f WHERE (to_jsonb(f) ->> '_position')::int8 > LAST",
+                "FEED JOIN readers ON _position > last",
+                "FEED JOIN entries USING (id) WHERE _position = pos",
+                "FEED LEFT JOIN readers ON name = 'late' AND _position <= last WHERE name IS NULL",
+                "subscribers s LEFT JOIN keen_readers r USING (name), FEED WHERE last IS NULL OR _position > last",
+                "FEED WHERE NOT EXISTS (SELECT WHERE _position <= LAST)",
+                "FEED EXCEPT SELECT id FROM FEED WHERE _position <= LAST",
+                "FEED f WHERE NOT EXISTS (SELECT FROM FEED WHERE id = f.id AND _position <= LAST)",
+                "(WITH f AS (TABLE FEED) TABLE f EXCEPT SELECT * FROM f WHERE _position <= LAST) f",
+                "(SELECT _position AS id FROM FEED EXCEPT SELECT generate_series(0, LAST)) f",
+                "(SELECT CASE WHEN _position > LAST THEN id END AS id FROM FEED) f",
+                "(SELECT id, row_number() OVER (ORDER BY id), _position AS p FROM FEED) f WHERE p > LAST",
+                "(SELECT sum(greatest(_position - LAST, 0)) AS id FROM FEED) f",
+                "(SELECT sum(_position / (LAST + 1)) AS id FROM FEED) f",
+                "(SELECT count(*) FILTER (WHERE _position > LAST) AS id FROM FEED) f",
+                "(SELECT count(*) AS id FROM FEED GROUP BY sign(_position - LAST)) f",
+                "(SELECT id, generate_series(LAST + 1, _position) FROM FEED) f",
+                "(SELECT id, unnest(array_agg(_position)) AS p FROM FEED GROUP BY id) f WHERE p > LAST",
+                "FEED, generate_series(LAST + 1, _position)",
+                "FEED, LATERAL (VALUES (_position)) v(p) WHERE p > LAST",
+                "FEED GROUP BY id HAVING max(_position) > LAST",
+                "FEED ORDER BY abs(_position - LAST) LIMIT 1",
+                "entries WHERE (SELECT max(_position) FROM FEED WHERE id = entries.id) > LAST",
+                "views.lapsed WHERE _position + 0 > LAST"
             })
-    void aBoundThatTheEntriesHelpToComputeHidesNoGap(String rest) {
-        assertThat(outcome("SELECT id FROM \"whole$changes\" " + rest, List.of()))
-                .contains("30");
-        assertThat(outcome("SELECT id FROM \"lapsed$changes\" " + rest, List.of()))
-                .isIn(REFUSALS);
+    void anyOtherConditionIsRefusedOnceEntriesAreMissing(String rest) {
+        String query = ofLapsed(rest, LapsedFeed.BEHIND);
+
+        assertThat(outcome(query.replace("lapsed", "whole"), List.of())).doesNotContain("ERROR");
+        assertThatThrownBy(() -> rows(live, query))
+                .hasMessageContainingAll("this condition on _position", "write _position > a constant")
+                .hasFieldOrPropertyWithValue("SQLState", "0A000");
     }
 
     @ParameterizedTest
     @ValueSource(
             strings = {
-                "LEFT JOIN LATERAL (OWN) r ON true WHERE _position > CASE WHEN last IS NULL THEN 40 ELSE last END",
-                "LEFT JOIN LATERAL (OWN) r ON true WHERE _position > CASE WHEN name IS NULL THEN 40 ELSE last END",
-                "WHERE _position > (SELECT CASE WHEN max(last) IS NULL THEN 40 ELSE max(last) END FROM keen_readers WHERE last = id)",
-                "WHERE _position > 40 AND _position > ALL (SELECT last FROM readers WHERE name = 'stale')",
-                "WHERE _position < ALL (SELECT last FROM readers WHERE name = 'stale')",
-                "WHERE _position NOT IN (SELECT last FROM readers WHERE name = 'stale')"
+                "_position > NULL",
+                "_commit_time >= ?::timestamptz",
+                "_position > 40 AND _position <= ?::bigint",
+                "_position > (SELECT last FROM readers WHERE name = 'stale')"
             })
-    void aMissingRowStopsNobodyUnlessItAsksForExpiredEntries(String rest) {
-        String query = "SELECT id FROM \"lapsed$changes\" "
-                + rest.replace("OWN", "SELECT * FROM keen_readers WHERE last = id");
+    void aNullBoundIsRefusedOnceEntriesAreMissing(String bound) {
+        List<String> parameters = Collections.nCopies(bound.contains("?") ? 1 : 0, null);
 
-        assertThat(outcome(query, List.of())).isEqualTo(KEPT);
+        assertThat(outcome("SELECT id FROM \"whole$changes\" WHERE " + bound, parameters))
+                .isEqualTo("[]");
+        assertThat(outcome("SELECT id FROM \"lapsed$changes\" WHERE " + bound, parameters))
+                .isEqualTo(NULL_BOUND);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT * FROM FEED ORDER BY _position DESC, _sequence LIMIT 2",
+                "SELECT * FROM FEED WHERE _position <= 60 AND now() > _commit_time",
+                "SELECT * FROM FEED WHERE _position <= (SELECT max(_position) FROM FEED)",
+                "SELECT DISTINCT ON (id) * FROM FEED ORDER BY id, _position DESC",
+                "SELECT id FROM (SELECT id, rank() OVER (PARTITION BY id ORDER BY _position DESC) FROM FEED) f WHERE rank = 1",
+                "SELECT e.id FROM entries e LEFT JOIN FEED f USING (id) WHERE _position IS NOT NULL",
+                "SELECT to_jsonb(f), f::text, _commit_time::date, to_char(_commit_time, 'HH24'), _position + 1 FROM FEED f",
+                "SELECT date_trunc('year', _commit_time), count(*), avg(_position) FROM FEED GROUP BY 1 HAVING count(DISTINCT _position) > 0",
+                "SELECT _commit_time::date, count(*) FROM FEED GROUP BY 1 ORDER BY 1 LIMIT 5",
+                "SELECT now() - max(_commit_time), coalesce(max(_position), 0), max(_position) - 25 FROM FEED",
+                "SELECT json_agg(f ORDER BY _position), array_agg(_position), (array_agg(_op ORDER BY _position))[1] = 'x' FROM FEED f",
+                "SELECT round(extract(epoch FROM now() - _commit_time) / 60, 1), _commit_time AT TIME ZONE 'Asia/Tokyo' FROM FEED ORDER BY 1",
+                "SELECT _commit_time - lag(_commit_time) OVER (ORDER BY _position, _sequence) FROM FEED",
+                "SELECT count(*) FROM FEED WHERE id = NULL"
+            })
+    void aReadWithoutALowerBoundGetsWhatIsKept(String query) throws SQLException {
+        assertThat(rows(live, query.replace("FEED", "\"lapsed$changes\""))).isNotEmpty();
+    }
+
+    @Test
+    void aBoundThatFailsGivesItsOwnError() {
+        assertThat(outcome(ofLapsed("FEED WHERE _position > (SELECT last FROM readers)", 0), List.of()))
+                .isEqualTo("ERROR 21000");
     }
 
     @Test
     void aRefusalShowsNoValueOfARowThatTheQueryPassesOver() {
         assertThatThrownBy(() -> rows(live, """
                 SELECT id FROM "lapsed$changes" WHERE _position > (SELECT name::bigint FROM readers WHERE name = id::text)"""))
-                .hasMessageContaining("cannot be computed first")
+                .hasMessageContaining("this condition")
                 .hasMessageNotContaining("invalid input");
     }
 
@@ -160,36 +228,8 @@ class FeedBoundsTest {
         assertThat(outcome(query + "_commit_time > '1970-01-02'", List.of())).isEqualTo("[]");
     }
 
-    @Test
-    @KnownBug(value = "The rows that give a bound must be joined without the feed", failsWith = "it is up to date")
-    void aReaderMayJoinItsTablesAfterTheFeed() {
-        assertThat(outcome("""
-                SELECT id FROM "lapsed$changes" CROSS JOIN keen_subscribers s LEFT JOIN keen_readers r USING (name)
-                WHERE _position > coalesce(r.last, s.start)""", List.of())).as("it is up to date").isEqualTo(KEPT);
-    }
-
-    @Test
-    @KnownBug(value = "Such a join is not repeated without the feed", failsWith = "no reader takes it")
-    void aDefaultThatNoReaderTakesStopsNobodyIfTheReaderIsJoinedAfterTheFeed() {
-        assertThat(outcome("""
-                SELECT id FROM "lapsed$changes" CROSS JOIN subscribers s LEFT JOIN readers r ON r.name = lower(s.name)
-                WHERE s.name = 'prompt' AND r.name IS DISTINCT FROM 'late' AND _position > coalesce(r.last, 0)""", List.of())).as("no reader takes it").isEqualTo(KEPT);
-    }
-
-    @Test
-    @KnownBug(value = "A null bound counts as letting no entry pass", failsWith = "it asks for every entry")
-    void aReaderWhoseMissingRowWaivesItsBoundIsToldOfExpiredEntries() {
-        assertThat(outcome("""
-                SELECT id FROM subscribers s LEFT JOIN keen_readers r USING (name), "lapsed$changes"
-                WHERE s.name = 'stale' AND (last IS NULL OR _position > last)""", List.of())).as("it asks for every entry").isIn(REFUSALS);
-    }
-
-    @Test
-    @KnownBug(value = "An expression's bound is only sought from 1970 on", failsWith = "it asks for every entry")
-    void aBoundOfAnExpressionCountsHoweverEarlyItIs() {
-        assertThat(outcome("SELECT id FROM \"lapsed$changes\" WHERE _commit_time + '1 day' > '1900-01-01'", List.of()))
-                .as("it asks for every entry")
-                .isIn(REFUSALS);
+    private static String ofLapsed(String rest, long last) {
+        return "SELECT id FROM " + rest.replace("FEED", "\"lapsed$changes\"").replace("LAST", Long.toString(last));
     }
 
     /** The ids, each once and in order, or the error. */
@@ -205,7 +245,7 @@ class FeedBoundsTest {
                     .toList()
                     .toString();
         } catch (SQLException e) {
-            return "ERROR " + e.getSQLState();
+            return "ERROR " + e.getSQLState() + (e.getMessage().contains("a null bound") ? " for a null" : "");
         }
     }
 }

@@ -15,7 +15,7 @@ import java.util.regex.Pattern;
  * FEED} in the feed's place, and {@code PREFIX} ahead of the names of the readers' tables.
  *
  * <p>In a form, {@code <name>} stands for a form of that rule. The entry is {@code f}, a subscriber {@code s}, and a
- * reader {@code r}. A form that begins with {@code !} is one that the manual lets the mirror refuse for a reader who is up to date.
+ * reader {@code r}. A form that begins with {@code !} is no plain bound, or may lie behind what is kept.
  */
 final class RandomBound {
     private static final Pattern RULE = Pattern.compile("<([a-z]+)(?::([a-z]*))?>");
@@ -30,24 +30,28 @@ final class RandomBound {
             "query", """
             SELECT f.id FROM <feed> f WHERE <test:>
             SELECT f.id FROM <feed> f WHERE <test:> AND <other>
-            SELECT f.id FROM <feed> f, <subscribers> s WHERE <test:s> AND <whose>
-            SELECT f.id FROM <subscribers> s JOIN <feed> f ON <test:s> WHERE <whose>
-            SELECT f.id FROM <subscribers> s LEFT JOIN <feed> f ON <test:s> AND <whose>
-            SELECT f.id FROM <feed> f RIGHT JOIN <subscribers> s ON <test:s> WHERE <whose>
-            SELECT f.id FROM <subscribers> s, LATERAL (SELECT id FROM <feed> f WHERE <test:s> LIMIT 99) f WHERE <whose>
-            SELECT f.id FROM <feed> f WHERE EXISTS (SELECT FROM <subscribers> s WHERE <whose> AND <test:s>)
-            SELECT f.id FROM <subscribers> s <reader> JOIN <feed> f ON <test:sr> WHERE <whose>
-            SELECT f.id FROM <subscribers> s <reader>, <feed> f WHERE <test:sr> AND <whose>
-            SELECT f.id FROM <subscribers> s <reader> CROSS JOIN LATERAL (SELECT id FROM <feed> f WHERE <test:sr>) f WHERE <whose>
-            SELECT (SELECT min(f.id) FROM <feed> f WHERE <test:s>) FROM <subscribers> s WHERE <whose>
-            SELECT f.id FROM <feed> f LEFT JOIN <readers> r ON r.name = <name> WHERE <test:r>
-            SELECT f.id FROM <feed> f JOIN <readers> r ON <test:r> AND r.name = <name>
-            SELECT f.id FROM (SELECT <value:s> AS start, <value:s> AS since, name FROM <subscribers> s) s JOIN <feed> f ON f.COLUMN > s.START WHERE <whose>
-            WITH s AS <kept> (SELECT s.name, <value:sr> AS START FROM <subscribers> s <reader>) SELECT f.id FROM s, <feed> f WHERE f.COLUMN > s.START AND <whose>
-            WITH f AS <kept> (SELECT * FROM <feed> f) SELECT f.id FROM f, <subscribers> s WHERE <test:s> AND <whose>
-            SELECT f.id FROM <feed> f WHERE <test:> UNION SELECT f.id FROM <feed> f, <subscribers> s WHERE <test:s> AND <whose>
-            SELECT f.id FROM <feed> f LEFT JOIN LATERAL (SELECT * FROM PREFIXreaders q WHERE <lookup:f>) r ON true WHERE f.COLUMN > CASE WHEN r.<field> IS NULL THEN <constant> ELSE r.LAST END
-            SELECT f.id FROM <feed> f WHERE f.COLUMN > (SELECT CASE WHEN max(q.LAST) IS NULL THEN <constant> ELSE max(q.LAST) END FROM PREFIXreaders q WHERE <lookup:f>)
+            SELECT f.id FROM <feed> f, <subscribers> s WHERE <test:> AND <whose>
+            SELECT f.id FROM <feed> f WHERE <test:> UNION SELECT f.id FROM <feed> f WHERE <test:> AND <other>
+            SELECT f.id FROM <feed> f, <subscribers> s WHERE <test:> AND <whose> AND f.COLUMN - UNIT >= s.START
+            !SELECT f.id FROM <feed> f, <subscribers> s WHERE <whose> GROUP BY f.id HAVING max(greatest(f.COLUMN, <value:s>)) > <extreme>(<value:s>)
+            !SELECT f.id FROM <feed> f, <subscribers> s WHERE <test:s> AND <whose>
+            !SELECT f.id FROM <subscribers> s JOIN <feed> f ON <test:s> WHERE <whose>
+            !SELECT f.id FROM <subscribers> s LEFT JOIN <feed> f ON <test:s> AND <whose>
+            !SELECT f.id FROM <feed> f RIGHT JOIN <subscribers> s ON <test:s> WHERE <whose>
+            !SELECT f.id FROM <subscribers> s, LATERAL (SELECT id FROM <feed> f WHERE <test:s> LIMIT 99) f WHERE <whose>
+            !SELECT f.id FROM <feed> f WHERE EXISTS (SELECT FROM <subscribers> s WHERE <whose> AND <test:s>)
+            !SELECT f.id FROM <subscribers> s <reader> JOIN <feed> f ON <test:sr> WHERE <whose>
+            !SELECT f.id FROM <subscribers> s <reader>, <feed> f WHERE <test:sr> AND <whose>
+            !SELECT f.id FROM <subscribers> s <reader> CROSS JOIN LATERAL (SELECT id FROM <feed> f WHERE <test:sr>) f WHERE <whose>
+            !SELECT (SELECT min(f.id) FROM <feed> f WHERE <test:s>) FROM <subscribers> s WHERE <whose>
+            !SELECT f.id FROM <feed> f LEFT JOIN <readers> r ON r.name = <name> WHERE <test:r>
+            !SELECT f.id FROM <feed> f JOIN <readers> r ON <test:r> AND r.name = <name>
+            !SELECT f.id FROM (SELECT <value:s> AS start, <value:s> AS since, name FROM <subscribers> s) s JOIN <feed> f ON f.COLUMN > s.START WHERE <whose>
+            !WITH s AS <kept> (SELECT s.name, <value:sr> AS START FROM <subscribers> s <reader>) SELECT f.id FROM s, <feed> f WHERE f.COLUMN > s.START AND <whose>
+            !WITH f AS <kept> (SELECT * FROM <feed> f) SELECT f.id FROM f, <subscribers> s WHERE <test:s> AND <whose>
+            !SELECT f.id FROM <feed> f WHERE <test:> UNION SELECT f.id FROM <feed> f, <subscribers> s WHERE <test:s> AND <whose>
+            !SELECT f.id FROM <feed> f LEFT JOIN LATERAL (SELECT * FROM PREFIXreaders q WHERE <lookup:f>) r ON true WHERE f.COLUMN > CASE WHEN r.<field> IS NULL THEN <constant> ELSE r.LAST END
+            !SELECT f.id FROM <feed> f WHERE f.COLUMN > (SELECT CASE WHEN max(q.LAST) IS NULL THEN <constant> ELSE max(q.LAST) END FROM PREFIXreaders q WHERE <lookup:f>)
             !SELECT f.id FROM <feed> f CROSS JOIN <subscribers> s <reader> WHERE <test:sr> AND <whose>
             !SELECT f.id FROM <feed> f <outer> JOIN <subscribers> s ON <other> <reader> WHERE <test:sr>
             !SELECT f.id FROM <subscribers> s <outer> JOIN <feed> f ON <other> AND <whose> WHERE <test:s>
@@ -80,14 +84,21 @@ final class RandomBound {
             <value> < f.COLUMN
             f.COLUMN > <value>
             f.COLUMN >= <value> + UNIT
-            NOT f.COLUMN <= <value>
-            (f.COLUMN > <value>) IS TRUE
+            !NOT f.COLUMN <= <value>
+            !(f.COLUMN > <value>) IS TRUE
             f.COLUMN BETWEEN <value> + UNIT AND FUTURE
-            f.COLUMN - UNIT >= <value>
+            !f.COLUMN - UNIT >= <value>
             (f.COLUMN, f.id) > (<value> + UNIT, 0)
             (<test> AND <other>)
             (<test> AND <test>)
             !(<test> OR <test>)
+            !(<value> IS NULL OR <test>)
+            !(f.COLUMN <= <value>) IS NOT TRUE
+            !coalesce(<test>, true)
+            !f.COLUMN > coalesce(<value>, f.COLUMN - UNIT)
+            !f.COLUMN > ALL (ARRAY(SELECT q.LAST FROM <readers> q WHERE <lookup>))
+            !(f.COLUMN, f.id) > ALL (SELECT q.LAST, 0 FROM <readers> q WHERE <lookup>)
+            !nullif(greatest(f.COLUMN, <value>), <constant>) IS NOT NULL
             !f.COLUMN - <value> >= UNIT
             !-(f.COLUMN - <value>) <= -UNIT
             !f.COLUMN::WIDER > <value>
@@ -173,11 +184,11 @@ final class RandomBound {
             FEED
             (SELECT * FROM FEED)
             views.VIEW
-            (SELECT * FROM FEED WHERE id < 35 UNION ALL SELECT * FROM FEED WHERE id >= 35)
-            (SELECT DISTINCT * FROM FEED)
-            (SELECT * FROM FEED ORDER BY COLUMN DESC LIMIT 99)
-            (SELECT *, row_number() OVER (PARTITION BY id ORDER BY COLUMN) FROM FEED)
-            (SELECT id, max(COLUMN) AS COLUMN FROM FEED GROUP BY id)""",
+            !(SELECT * FROM FEED WHERE id < 35 UNION ALL SELECT * FROM FEED WHERE id >= 35)
+            !(SELECT DISTINCT * FROM FEED)
+            !(SELECT * FROM FEED ORDER BY COLUMN DESC LIMIT 99)
+            !(SELECT *, row_number() OVER (PARTITION BY id ORDER BY COLUMN) FROM FEED)
+            !(SELECT id, max(COLUMN) AS COLUMN FROM FEED GROUP BY id)""",
             "readers", """
             PREFIXreaders
             PREFIXreaders

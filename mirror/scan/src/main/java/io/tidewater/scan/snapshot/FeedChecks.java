@@ -15,7 +15,6 @@ import io.tidewater.scan.view.Group;
 import io.tidewater.scan.view.TableView;
 import io.tidewater.table.filter.Filter;
 import io.tidewater.table.metalog.ChangeColumns;
-import io.tidewater.table.metalog.Commit;
 import io.tidewater.table.metalog.Segment;
 import io.tidewater.table.schema.Attributes;
 import io.tidewater.table.schema.ClockFall;
@@ -30,7 +29,6 @@ import io.tidewater.table.state.Exactness;
 import io.tidewater.table.state.Feed;
 import io.tidewater.table.state.FeedGaps;
 import io.tidewater.table.vector.LongVector;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -93,29 +91,11 @@ public final class FeedChecks {
                 || startsAfter(filter, ChangeColumns.COMMIT_TIME) != OPEN;
     }
 
-    /** See {@link Snapshot#lostStarts}. */
-    static List<Range<Long>> lostStarts(Feed feed, Attributes database, int columnId) {
-        Commit missing = feed.past().gaps().lastMissing();
-        List<Range<Long>> lost = new ArrayList<>();
-        if (columnId == ChangeColumns.COMMIT_TIME.id()) {
-            List<ClockFall> falls = ClockFall.amongCommits(database);
-            feed.past().gaps().all().stream()
-                    .filter(gap -> !gap.isPresumed())
-                    .mapToLong(gap -> gap.times(falls).upperEndpoint())
-                    .max()
-                    .ifPresent(latest -> lost.add(Range.openClosed(0L, latest)));
-            TimeBreak.all(database).stream()
-                    .map(TimeBreak::times)
-                    .forEach(times -> lost.add(Range.openClosed(times.lowerEndpoint(), times.upperEndpoint() + 1)));
-            return lost;
-        } else if (missing.position().value() > 0) {
-            lost.add(Range.openClosed(
-                    missing.timeMicros() == 0 ? 1L : -1L, missing.position().value()));
-        }
-        SkippedPositions.of(database)
-                .skips()
-                .forEach(skip -> lost.add(Range.openClosed(skip.after() + 1, skip.through() + 1)));
-        return lost;
+    /** See {@link Snapshot#feedHasBreaks}. */
+    static boolean hasBreaks(Feed feed, Attributes database) {
+        return !feed.past().gaps().all().isEmpty()
+                || !SkippedPositions.of(database).skips().isEmpty()
+                || !TimeBreak.all(database).isEmpty();
     }
 
     /** @param values by column id, those that a row may have. Its other columns may have any. */

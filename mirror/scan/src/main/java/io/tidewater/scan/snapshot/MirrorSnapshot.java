@@ -2,7 +2,6 @@ package io.tidewater.scan.snapshot;
 
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Iterables;
-import com.google.common.collect.Range;
 import com.google.common.collect.Streams;
 import io.tidewater.base.Position;
 import io.tidewater.scan.Cancellation;
@@ -375,8 +374,8 @@ public final class MirrorSnapshot implements Snapshot, TablesAtBatch {
     }
 
     @Override
-    public List<Range<Long>> lostStarts(int tableId, int columnId) {
-        return FeedChecks.lostStarts(feed(tableId).start(), database(), columnId);
+    public boolean feedHasBreaks(int tableId) {
+        return FeedChecks.hasBreaks(feed(tableId).start(), database());
     }
 
     /** The oldest files of a feed may hold a few changes whose neighbours have expired. */

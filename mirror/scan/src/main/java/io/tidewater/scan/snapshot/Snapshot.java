@@ -1,6 +1,5 @@
 package io.tidewater.scan.snapshot;
 
-import com.google.common.collect.Range;
 import io.tidewater.base.Position;
 import io.tidewater.scan.Cancellation;
 import io.tidewater.scan.ReadException;
@@ -58,12 +57,9 @@ public interface Snapshot {
         return Tenants.NONE;
     }
 
-    /**
-     * For the position or the commit time of a table's feed, the least values of the reads that would miss entries. Each range is
-     * open below and closed above.
-     */
-    default List<Range<Long>> lostStarts(int tableId, int columnId) {
-        return List.of();
+    /** Whether a read of a table's feed can fail for where it begins. */
+    default boolean feedHasBreaks(int tableId) {
+        return false;
     }
 
     /** The split that yields the rows which pass a request's filter. Planning it reads nothing but a feed's pages. */
