@@ -141,9 +141,12 @@ final class TenantRunsBenchmark {
     private void build() {
         List<Integer> all =
                 IntStream.rangeClosed(1, ORDER_LINES.columns().size()).boxed().toList();
-        IndexRequests.send(Environment.SYSTEM, store, IndexRequest.want(1, 2, all));
         IndexRequests.send(
-                Environment.SYSTEM, store, IndexRequest.want(2, 1, all).under(List.of(new Ancestor(1, 1, 2))));
+                Environment.SYSTEM, store, IndexRequest.want(1, 2, all).sparing(IndexRequest.AMPLE_SCANS));
+        IndexRequests.send(
+                Environment.SYSTEM,
+                store,
+                IndexRequest.want(2, 1, all).sparing(IndexRequest.AMPLE_SCANS).under(List.of(new Ancestor(1, 1, 2))));
         await(lines -> lines.indexes().values().stream()
                 .anyMatch(index ->
                         index.uncovered(lines).isEmpty() && index.runs().size() <= 3));

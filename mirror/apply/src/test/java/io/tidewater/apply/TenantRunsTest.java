@@ -75,7 +75,7 @@ class TenantRunsTest {
     }
 
     private void ask(IndexRequest request) {
-        IndexRequests.send(mirror.clock, mirror.objects, request);
+        IndexRequests.send(mirror.clock, mirror.objects, request.sparing(IndexRequest.AMPLE_SCANS));
         mirror.round();
         mirror.round();
     }

@@ -212,8 +212,12 @@ class SliceCostTest {
                         .filter(key -> key.startsWith(IndexRequests.PREFIX))
                         .map(key -> IndexRequest.decode(written.store.get(key).orElseThrow())))
                 .containsExactlyInAnyOrder(
-                        IndexRequest.want(ORDERS, OWNER, COLUMNS).orderedBy(TIME),
-                        IndexRequest.want(LINES, OWNER, COLUMNS).under(UNDER_ORDERS));
+                        IndexRequest.want(ORDERS, OWNER, COLUMNS)
+                                .orderedBy(TIME)
+                                .sparing(IndexRequest.AMPLE_SCANS),
+                        IndexRequest.want(LINES, OWNER, COLUMNS)
+                                .under(UNDER_ORDERS)
+                                .sparing(IndexRequest.AMPLE_SCANS));
     }
 
     private void put(int table, String operation, long id, long owner) {

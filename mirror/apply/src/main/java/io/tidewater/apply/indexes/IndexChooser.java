@@ -57,6 +57,7 @@ public final class IndexChooser {
     private final Workbench bench;
     private final Committer committer;
     private final IndexBudget budget;
+    private final IndexPrices prices;
     private final IndexDesigner designer;
     private final long startMillis;
 
@@ -76,7 +77,8 @@ public final class IndexChooser {
         this.bench = bench;
         this.committer = committer;
         budget = new IndexBudget(budgetFactor);
-        designer = new IndexDesigner(bench, budget);
+        prices = new IndexPrices(bench.limits(), committer::clockMillis);
+        designer = new IndexDesigner(bench, budget, prices);
         startMillis = committer.clockMillis();
     }
 
@@ -133,18 +135,7 @@ public final class IndexChooser {
         var subject = new Subject(table.id(), request.columnId());
         long clock = committer.clockMillis();
         switch (request.kind()) {
-            case WANT -> {
-                designer.design(
-                                state,
-                                belowMemberships(state, request),
-                                Origin.QUERIES,
-                                mayReorder(table, subject),
-                                mostColumns(request))
-                        .ifPresent(index -> define(table, index));
-                if (request.orderColumnId().isPresent()) {
-                    ordersKept.putIfAbsent(subject, clock + ORDER_KEPT.toMillis());
-                }
-            }
+            case WANT -> takeUpWant(state, belowMemberships(state, request), subject);
             case USE ->
                 edit(
                         subject,
@@ -159,6 +150,21 @@ public final class IndexChooser {
                                 .filter(run -> run.objects().anyMatch(request.damagedObject()::equals))
                                 .map(run -> new Change.IndexRunRemoved(
                                         table.id(), placed.index().id(), run.id())));
+        }
+    }
+
+    private void takeUpWant(MirrorState state, IndexRequest want, Subject subject) {
+        if (!prices.admits(state, want)) {
+            return;
+        }
+        TableState table = state.table(want.tableId());
+        designer.design(state, want, Origin.QUERIES, mayReorder(table, subject), mostColumns(want))
+                .ifPresent(index -> {
+                    define(table, index);
+                    prices.spend(want);
+                });
+        if (want.orderColumnId().isPresent()) {
+            ordersKept.putIfAbsent(subject, committer.clockMillis() + ORDER_KEPT.toMillis());
         }
     }
 

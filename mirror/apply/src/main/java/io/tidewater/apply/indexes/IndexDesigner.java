@@ -18,10 +18,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Says what the index for a want should hold, and in which order. One serves all queries on its column, so it only grows. */
-record IndexDesigner(Workbench bench, IndexBudget budget) {
-    /** Up to so many slices of a million rows, columns that no query has read yet cost less than building the index again. A larger table gets them once queries have shown that they differ. */
-    private static final long GENEROUS_SLICES = 64;
-
+record IndexDesigner(Workbench bench, IndexBudget budget, IndexPrices prices) {
     /**
      * Empty if an index that exists will do, or a new one would not pay or not fit. The result has no id yet.
      *
@@ -74,6 +71,8 @@ record IndexDesigner(Workbench bench, IndexBudget budget) {
         former.ifPresent(index -> needed.addAll(index.heldColumnIds()));
         order.ifPresent(needed::add);
         List<List<Integer>> choices = new ArrayList<>();
+        // Columns that no query has read yet cost a small table less than a second build. A large one gets them once
+        // queries have shown that they differ.
         boolean generous = !isLarge(table.liveRows())
                 || former.filter(index -> !index.heldColumnIds().containsAll(asked))
                         .isPresent()
@@ -97,6 +96,7 @@ record IndexDesigner(Workbench bench, IndexBudget budget) {
                 .map(columns -> held(schema, column.id(), columns))
                 .filter(held -> held.size() <= mostColumns && sample.estimatedBytes(held) <= room)
                 .findFirst()
+                .filter(held -> origin == Origin.POLICY || prices.repays(table, request, sample.estimatedBytes(held)))
                 .map(held -> new IndexDefinition(
                         0,
                         column.id(),
@@ -108,7 +108,7 @@ record IndexDesigner(Workbench bench, IndexBudget budget) {
     }
 
     boolean isLarge(long rows) {
-        return rows > GENEROUS_SLICES * bench.limits().sliceRows();
+        return IndexPrices.isLarge(bench.limits(), rows);
     }
 
     /** The result has no id yet. */

@@ -31,6 +31,8 @@ public final class IndexDemand {
         long notedNanos;
         long dueNanos;
         long firstNanos;
+        /** Since the request was last sent. */
+        double sparedScans;
     }
 
     private final Environment environment;
@@ -45,25 +47,29 @@ public final class IndexDemand {
         nextPlannedNanos = nextScanNanos;
     }
 
-    /** A query would have gained from this. */
-    public void note(IndexRequest request) {
-        add(request, 1, 0);
-    }
-
-    /** This is worth asking for even if it does not recur. */
-    public void insist(IndexRequest request) {
-        add(request, RECURRING, 0);
-    }
-
     /**
-     * Searches for only a few values would have gained from this. A tenant's other filters look the same until the node has
-     * seen many tenants, so a large table is indexed only if they go on for a minute.
+     * A statement without a tenant would have been spared so many of the table's rows by this index. A tenant's other filters
+     * look the same until the node has seen many tenants, so in a large table only those searches count that go on for a minute.
      */
-    public void noteForFewValues(IndexRequest request, long tableRows, boolean hasRecurred) {
-        add(request, hasRecurred ? RECURRING : 1, tableRows > LARGE_TABLE_ROWS ? REPEAT_NANOS : 0);
+    public void note(IndexRequest want, long sparedRows, long tableRows) {
+        add(want, 1, leastAgeNanos(tableRows), Math.min(1, (double) sparedRows / Math.max(1, tableRows)));
     }
 
-    private synchronized void add(IndexRequest request, int weight, long leastAgeNanos) {
+    /** This is worth asking for even if it does not recur: a use, a repair, or the index of a column that names many tenants. */
+    public void insist(IndexRequest request) {
+        add(request, RECURRING, 0, request.kind() == IndexRequest.Kind.WANT ? IndexRequest.AMPLE_SCANS : 0);
+    }
+
+    /** Searches for only a few values recur. What their scans cost is {@link #note noted} by those. */
+    public void noteForFewValues(IndexRequest request, long tableRows, boolean hasRecurred) {
+        add(request, hasRecurred ? RECURRING : 1, leastAgeNanos(tableRows), 0);
+    }
+
+    private static long leastAgeNanos(long tableRows) {
+        return tableRows > LARGE_TABLE_ROWS ? REPEAT_NANOS : 0;
+    }
+
+    private synchronized void add(IndexRequest request, int weight, long leastAgeNanos, double sparedScans) {
         long now = environment.nanoTime();
         Tally tally = tallies.get(request);
         if (tally == null) {
@@ -76,7 +82,10 @@ public final class IndexDemand {
             tallies.put(request, tally);
         }
         tally.count = Math.min(RECURRING, tally.count + weight);
-        tally.fresh |= now - tally.firstNanos >= leastAgeNanos;
+        if (now - tally.firstNanos >= leastAgeNanos) {
+            tally.fresh = true;
+            tally.sparedScans = Math.min(IndexRequest.AMPLE_SCANS, tally.sparedScans + sparedScans);
+        }
         tally.notedNanos = now;
     }
 
@@ -144,7 +153,8 @@ public final class IndexDemand {
             if (tally.count == RECURRING && tally.fresh && now - tally.dueNanos >= 0) {
                 tally.fresh = false;
                 tally.dueNanos = now + REPEAT_NANOS;
-                due.add(request);
+                due.add(request.sparing(tally.sparedScans));
+                tally.sparedScans = 0;
             }
         });
         return due;

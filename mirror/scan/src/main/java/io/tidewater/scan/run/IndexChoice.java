@@ -8,6 +8,7 @@ import io.tidewater.scan.chunk.Chunk;
 import io.tidewater.scan.chunk.ChunkLayout;
 import io.tidewater.scan.column.ValueSet;
 import io.tidewater.scan.index.IndexDemand;
+import io.tidewater.scan.index.IndexGain;
 import io.tidewater.scan.index.Indexes;
 import io.tidewater.scan.index.Parents;
 import io.tidewater.scan.split.Estimates;
@@ -16,7 +17,9 @@ import io.tidewater.scan.split.Split;
 import io.tidewater.scan.split.TableParts;
 import io.tidewater.scan.view.TableView;
 import io.tidewater.table.filter.Filter;
+import io.tidewater.table.filter.TopN;
 import io.tidewater.table.index.IndexRequest;
+import io.tidewater.table.parquet.ParquetWriter;
 import io.tidewater.table.schema.Column;
 import io.tidewater.table.schema.ColumnType.Kind;
 import io.tidewater.table.schema.TableSchema;
@@ -84,7 +87,7 @@ final class IndexChoice {
                 .filter(term -> keys == Integer.MAX_VALUE || term.column().id() == keyId)
                 .toList();
         boolean recent = rows <= RECENT_WINDOW
-                && (reference.request().topN() != null
+                && (hasTopNThatEndsEarly(split, reference)
                         || conditions.stream()
                                 .anyMatch(term -> term.values().listed() < 0
                                         && TIMES.contains(term.column().type().kind())));
@@ -127,30 +130,42 @@ final class IndexChoice {
             if (scan.isPresent()) {
                 int columnId = lookup.condition.column().id();
                 demand.insist(IndexRequest.use(table.id(), columnId));
-                if (!lookup.gathering.isCovering() && rows > WORTH_AN_INDEX) {
+                if (!lookup.gathering.isCovering() && rows > WORTH_AN_INDEX && !reference.servesTenant()) {
                     demand.note(
-                            IndexRequest.want(table.id(), columnId, layout.ids().asList()));
+                            IndexRequest.want(table.id(), columnId, layout.ids().asList()),
+                            Math.min(rows, scan.get().estimatedRows() * ParquetWriter.ROW_GROUP_ROWS),
+                            table.liveRows());
                 }
                 return scan;
             }
         }
-        if (rows > WORTH_AN_INDEX
-                && !recent
-                && keys == Integer.MAX_VALUE
-                && reference.tenantColumnId().isEmpty()) {
-            conditions.stream()
-                    .filter(IndexChoice::isSearch)
-                    .filter(condition -> lookups.stream()
-                            .noneMatch(lookup -> lookup.condition.column().equals(condition.column())))
-                    .forEach(condition -> demand.noteForFewValues(
+        if (rows > WORTH_AN_INDEX && !recent && keys == Integer.MAX_VALUE && !reference.servesTenant()) {
+            for (Predicate.Within condition : conditions) {
+                long spared = IndexGain.sparedRows(split, reference.request().filter(), condition);
+                if (spared > 0
+                        && condition.column().id() != keyId
+                        && lookups.stream()
+                                .noneMatch(lookup -> lookup.gathering.isCovering()
+                                        && lookup.condition.column().equals(condition.column()))) {
+                    demand.note(
                             IndexRequest.want(
                                     table.id(),
                                     condition.column().id(),
                                     layout.ids().asList()),
-                            rows,
-                            false));
+                            spared,
+                            table.liveRows());
+                }
+            }
         }
         return Optional.empty();
+    }
+
+    /** The first strings with some prefix may be in any file. */
+    private static boolean hasTopNThatEndsEarly(Split split, TableReference reference) {
+        TopN topN = reference.request().topN();
+        return topN != null
+                && !IndexGain.hasNarrowRange(
+                        split, reference.request().filter(), split.table().column(topN.columnId()));
     }
 
     /** The same for a search by keys that another table has for one tenant, if this table has them all under that tenant too. */

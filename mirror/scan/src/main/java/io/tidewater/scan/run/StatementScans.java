@@ -63,9 +63,19 @@ public final class StatementScans {
             TableCaches caches,
             Reading reading) {
         var statement = new StatementScans();
+        boolean servesTenant = false;
+        for (int i = 0; i < requests.size(); i++) {
+            servesTenant |= tenantColumns.apply(i).isPresent();
+        }
         for (int i = 0; i < requests.size(); i++) {
             var reference = new TableReference(
-                    requests.get(i), needed.get(i), tenantColumns.apply(i), tables.get(i), caches, reading);
+                    requests.get(i),
+                    needed.get(i),
+                    tenantColumns.apply(i),
+                    servesTenant,
+                    tables.get(i),
+                    caches,
+                    reading);
             statement.references.add(reference);
             ChunkScan held = inMemory.apply(i);
             statement.scans.add(sifted(reference.best(held != null ? held : reference.open()), requests.get(i)));

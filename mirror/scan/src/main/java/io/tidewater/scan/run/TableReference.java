@@ -22,11 +22,16 @@ import java.util.Optional;
 import java.util.OptionalInt;
 import org.jspecify.annotations.Nullable;
 
-/** One table of a statement. It makes the table's scan, through an index where one helps. */
+/**
+ * One table of a statement. It makes the table's scan, through an index where one helps.
+ *
+ * @param servesTenant whether any table of the statement has a tenant's column. Such a statement asks for no other index.
+ */
 record TableReference(
         ScanRequest request,
         ImmutableIntArray needed,
         OptionalInt tenantColumnId,
+        boolean servesTenant,
         TableParts parts,
         TableCaches caches,
         Reading reading) {

@@ -27,6 +27,24 @@ class IndexDemandTest {
     }
 
     @Test
+    void aWantSaysWhatItsScansHaveCostSinceTheFirstMinuteAndSinceItWasLastSent() {
+        var time = new SeededEnvironment(1);
+        var wants = new IndexDemand(time);
+        IndexRequest want = IndexRequest.want(1, 2, List.of());
+        long rows = 1_000_000_000;
+        for (int scan = 0; scan < 20; scan++) {
+            wants.note(want, rows, rows);
+        }
+        time.sleep(Duration.ofMinutes(1));
+        wants.note(want, rows, rows);
+        wants.note(want, rows / 2, rows);
+        assertThat(wants.takeDue()).containsExactly(want.sparing(1.5));
+        wants.note(want, rows / 4, rows);
+        time.sleep(Duration.ofMinutes(1));
+        assertThat(wants.takeDue()).containsExactly(want.sparing(0.25));
+    }
+
+    @Test
     void scansThatAnIndexWillReplaceWaitForOneTurnAtMost() {
         var clock = new SeededEnvironment(1);
         var demand = new IndexDemand(clock);

@@ -11,6 +11,7 @@ import java.util.OptionalInt;
  *
  * @param ancestors as in {@link io.tidewater.table.state.IndexDefinition}
  * @param orderColumnId the column that most of the queries' windows are on
+ * @param sparedScans what the wanted index would have saved since the node last asked, in scans of the whole table
  */
 public record IndexRequest(
         Kind kind,
@@ -19,7 +20,14 @@ public record IndexRequest(
         List<Integer> heldColumnIds,
         String damagedObject,
         List<Ancestor> ancestors,
-        OptionalInt orderColumnId) {
+        OptionalInt orderColumnId,
+        double sparedScans) {
+    /** So many scans repay any index. */
+    public static final int AMPLE_SCANS = 32;
+
+    /** Stored scans are counted in such parts. */
+    private static final double PARTS_PER_SCAN = 1000;
+
     /** The order of the constants is part of the format. */
     public enum Kind {
         /** Queries would gain from an index that holds these columns. */
@@ -38,7 +46,7 @@ public record IndexRequest(
     }
 
     private IndexRequest(Kind kind, int tableId, int columnId, List<Integer> heldColumnIds, String damagedObject) {
-        this(kind, tableId, columnId, heldColumnIds, damagedObject, List.of(), OptionalInt.empty());
+        this(kind, tableId, columnId, heldColumnIds, damagedObject, List.of(), OptionalInt.empty(), 0);
     }
 
     public static IndexRequest want(int tableId, int columnId, List<Integer> heldColumnIds) {
@@ -63,12 +71,16 @@ public record IndexRequest(
 
     public IndexRequest orderedBy(int orderId) {
         return new IndexRequest(
-                kind, tableId, columnId, heldColumnIds, damagedObject, ancestors, OptionalInt.of(orderId));
+                kind, tableId, columnId, heldColumnIds, damagedObject, ancestors, OptionalInt.of(orderId), sparedScans);
     }
 
     /** For a child table, whose column refers to the first of these. */
     public IndexRequest under(List<Ancestor> way) {
-        return new IndexRequest(kind, tableId, columnId, heldColumnIds, damagedObject, way, orderColumnId);
+        return new IndexRequest(kind, tableId, columnId, heldColumnIds, damagedObject, way, orderColumnId, sparedScans);
+    }
+
+    public IndexRequest sparing(double scans) {
+        return new IndexRequest(kind, tableId, columnId, heldColumnIds, damagedObject, ancestors, orderColumnId, scans);
     }
 
     byte[] encode() {
@@ -80,12 +92,13 @@ public record IndexRequest(
         out.writeString(damagedObject);
         out.writeList(ancestors, ancestor -> ancestor.writeTo(out));
         out.writeOptional(orderColumnId);
+        out.writeVarLong(Math.round(sparedScans * PARTS_PER_SCAN));
         return out.toChecksummedBytes();
     }
 
     public static IndexRequest decode(byte[] bytes) {
         ByteInput in = ByteInput.ofChecksummed("A request for an index", bytes);
-        // One of an earlier format ends with the damaged object.
+        // One of an earlier format ends with the damaged object, or with the order.
         return new IndexRequest(
                 in.readChoice(Kind.values()),
                 in.readVarInt(),
@@ -93,6 +106,7 @@ public record IndexRequest(
                 in.readList(in::readVarInt),
                 in.readString(),
                 in.remaining() == 0 ? List.of() : in.readList(() -> Ancestor.readFrom(in)),
-                in.remaining() == 0 ? OptionalInt.empty() : in.readOptionalInt());
+                in.remaining() == 0 ? OptionalInt.empty() : in.readOptionalInt(),
+                in.remaining() == 0 ? 0 : in.readVarLong() / PARTS_PER_SCAN);
     }
 }

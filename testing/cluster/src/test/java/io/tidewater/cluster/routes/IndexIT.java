@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
@@ -69,6 +70,53 @@ class IndexIT {
             assertThat(cluster.run("index drop", "parcels", "note").err()).contains("parcels has no index on note");
             assertThat(cluster.run("index create", "parcels", "colour").err()).contains("parcels has no column colour");
             checkChanges(cluster, source, "live");
+        }
+    }
+
+    @Test
+    @Timeout(300)
+    void searchesByPrefixAndThroughAJoinGetTheirIndexButATenantsFilterGetsNone(@TempDir Path dir) throws Exception {
+        try (TestCluster cluster =
+                        TestCluster.small(dir, "--set", "apply.interval=300ms", "--set", "indexes.budget=20");
+                Connection source = cluster.source()) {
+            update(
+                    source,
+                    "CREATE TABLE parcels (id bigint PRIMARY KEY, customer integer, code text, label text, goods text)");
+            String parcels = IntStream.range(0, PARCELS)
+                    .mapToObj(id ->
+                            "%d\t%d\tP%s\t%s\t%s\n".formatted(id, customer(id), code(id), code(id), code(id % 5000)))
+                    .collect(Collectors.joining());
+            source.unwrap(PGConnection.class).getCopyAPI().copyIn("COPY parcels FROM STDIN", new StringReader(parcels));
+            update(source, "CREATE TABLE claims (id integer PRIMARY KEY, label text)");
+            update(
+                    source,
+                    IntStream.range(0, 100)
+                            .mapToObj(id -> "(%d, '%s')".formatted(id, code(id * 9973)))
+                            .collect(Collectors.joining(", ", "INSERT INTO claims VALUES ", "")));
+            try (Connection mirror = cluster.mirrorAfter("applied", source)) {
+                IntFunction<String> ofTenant = n -> "SELECT id FROM parcels WHERE customer = " + n;
+                awaitPlan(mirror, ofTenant, "covering index on customer");
+                for (int n = 0; n < 100; n++) {
+                    rows(mirror, ofTenant.apply(n) + " AND goods = '" + code(n) + "'");
+                }
+                String join = "SELECT count(*), sum(p.id) FROM claims c JOIN parcels p USING (label)";
+                awaitPlan(mirror, n -> join + " WHERE c.id < " + n, "covering index on label");
+                IntFunction<String> byPrefix = n ->
+                        "SELECT id, code FROM parcels WHERE code LIKE 'P%d%%' ORDER BY code, id LIMIT 3".formatted(n);
+                awaitPlan(mirror, byPrefix, "covering index on code");
+
+                assertThat(rows(mirror, join)).containsExactly("100|" + 4950 * 9973);
+                assertThat(rows(mirror, byPrefix.apply(123)))
+                        .isEqualTo(IntStream.range(0, PARCELS)
+                                .filter(id -> code(id).startsWith("123"))
+                                .boxed()
+                                .sorted(Comparator.comparing(IndexIT::code))
+                                .limit(3)
+                                .map(id -> id + "|P" + code(id))
+                                .toList());
+                assertThat(rows(mirror, "SELECT DISTINCT column_name FROM tidewater.indexes"))
+                        .containsExactlyInAnyOrder("customer", "label", "code");
+            }
         }
     }
 

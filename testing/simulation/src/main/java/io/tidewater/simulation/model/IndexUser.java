@@ -29,14 +29,14 @@ public final class IndexUser {
                 .filter(index -> index.definition().columnId() == column)
                 .flatMap(index -> index.runs().values().stream().flatMap(IndexRun::objects))
                 .toList();
+        IndexRequest want = IndexRequest.want(table.id(), column, held).sparing(IndexRequest.AMPLE_SCANS);
         return Optional.of(
                 switch (random.nextInt(12)) {
                     case 0 -> IndexRequest.drop(table.id(), column);
-                    case 1 -> IndexRequest.want(table.id(), column, held);
+                    case 1 -> want;
                     case 2 -> IndexRequest.repair(table.id(), column, objects.isEmpty() ? "" : pick(objects, random));
                     case 3, 4, 5, 6 ->
-                        IndexRequest.want(table.id(), column, held)
-                                .under(way(state, table.schema().column(column).orElseThrow(), random));
+                        want.under(way(state, table.schema().column(column).orElseThrow(), random));
                     default -> IndexRequest.create(table.id(), column, held).orderedBy(pick(columns, random));
                 });
     }
