@@ -26,6 +26,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** A cluster in one folder, with each node a process on this machine. */
@@ -155,6 +156,13 @@ public final class LocalCluster {
         Map<NodeSpec, Process> launched = new LinkedHashMap<>();
         down.forEach(node -> launched.put(node, processes.launch(config, node, false)));
         var _ = awaitServing(launched);
+    }
+
+    /** Starts the store's nodes, which must all be down, and returns when they serve. */
+    void upStore() {
+        config.nodes(Role.STORE).stream()
+                .collect(Collectors.toMap(NodeSpec::name, node -> launch(node.name())))
+                .forEach(this::awaitStart);
     }
 
     /** A status in which every node serves. */

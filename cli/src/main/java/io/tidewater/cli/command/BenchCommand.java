@@ -10,6 +10,7 @@ import io.tidewater.bench.RunOptions;
 import io.tidewater.bench.Scenario;
 import io.tidewater.bench.check.PortalChecker;
 import io.tidewater.bench.dashboard.HistoryQuery;
+import io.tidewater.bench.kestrel.Tenants;
 import io.tidewater.bench.kestrel.Workload;
 import io.tidewater.bench.portal.PortalOptions;
 import io.tidewater.bench.scenario.AdHoc;
@@ -26,6 +27,8 @@ import io.tidewater.bench.scenario.RetentionBound;
 import io.tidewater.chaos.fault.Network;
 import io.tidewater.cli.cluster.BenchedCluster;
 import io.tidewater.cli.cluster.LocalCluster;
+import io.tidewater.cli.cluster.ModelFolder;
+import io.tidewater.cli.cluster.ModelMachine;
 import io.tidewater.history.HistoryName;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -38,6 +41,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalDouble;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.Callable;
@@ -59,9 +63,12 @@ import picocli.CommandLine.Parameters;
             "  tidewater bench --rate 500 --analysts 10 --start-rows 1M --warm-up 10s --duration 1m",
             "  tidewater bench --variant lived_in --start-rows 300M --history-queries h1,h2,h3",
             "  tidewater bench portal --queries 500 --rate 500 --start-rows 5M --warm-up 20s --duration 1m",
+            "  tidewater bench portal --model 16 --queries 1000,5000,10000",
             "  tidewater bench giant --rows 5M"
         })
 public final class BenchCommand implements Callable<Integer> {
+    private static final long FULL_ROWS = 20_000_000_000L;
+
     enum Name {
         MAIN,
         PORTAL,
@@ -94,9 +101,30 @@ public final class BenchCommand implements Callable<Integer> {
 
     @Option(
             names = "--queries",
-            description = "The portal's queries of tenants each second, in any scenario (default: none; portal 10000).")
+            split = ",",
+            description =
+                    "The portal's queries of tenants each second, in any scenario (default: none; portal 10000). With several, portal goes through them in steps.")
+    List<Integer> queries = new ArrayList<>();
+
+    @Option(
+            names = "--model",
+            paramLabel = "N",
+            description =
+                    "Runs every Nth tenant of the portal at its full size, with the commits, queries, cores and caches cut to match. The history stays in --dir for the next run.")
     @Nullable
-    Integer queries;
+    Integer model;
+
+    @Option(
+            names = "--cached",
+            paramLabel = "SHARE",
+            description = "Cuts a model's caches to this share of its tables' bytes, such as 0.5 or 0.125.")
+    @Nullable
+    Double cached;
+
+    @Option(
+            names = "--trained",
+            description = "Starts a model with the indexes that its last training built, and empty query nodes.")
+    boolean trained;
 
     @Option(names = "--analyses", description = "The portal's queries across all tenants each second (default: 5).")
     double analyses = 5;
@@ -110,7 +138,7 @@ public final class BenchCommand implements Callable<Integer> {
     @Option(
             names = "--start-rows",
             converter = Count.class,
-            description = "Rows applied before traffic starts (default: 100M).")
+            description = "Rows applied before traffic starts (default: 100M; a model's share of 20B).")
     @Nullable
     Long startRows;
 
@@ -161,7 +189,7 @@ public final class BenchCommand implements Callable<Integer> {
     @Option(
             names = "--duration",
             description =
-                    "The measured time (default: 5m; endurance 30m), or that of each phase of other scenarios (30s).")
+                    "The measured time (default: 5m; endurance 30m), or that of each step or phase of other scenarios (30s).")
     @Nullable
     Duration duration;
 
@@ -214,16 +242,16 @@ public final class BenchCommand implements Callable<Integer> {
         }
         Workload workload = workload(scenario);
         Optional<PortalOptions> portal = portal(workload);
+        var history = new HistoryName(workload.startRows(), workload.seed(), workload.tenants());
         Map<String, String> settings = new HashMap<>(scenario.settings());
         if (workload.isLivedIn()) {
-            settings.put(
-                    Settings.SOURCE_BASE_ROWS.name(),
-                    new HistoryName(workload.startRows(), workload.seed()).toString());
+            settings.put(Settings.SOURCE_BASE_ROWS.name(), history.toString());
         }
-        var benched = new BenchedCluster(
-                cluster.up(Map.of(Role.SOURCE, name == Name.FAILURE ? 3 : 1), settings, network),
-                network,
-                Optional.ofNullable(balancer));
+        Optional<ModelMachine> machine = machine(history);
+        LocalCluster local = machine.isPresent()
+                ? cluster.up(machine.get(), settings, trained)
+                : cluster.up(Map.of(Role.SOURCE, name == Name.FAILURE ? 3 : 1), settings, network);
+        var benched = new BenchedCluster(local, network, Optional.ofNullable(balancer));
         var options = new RunOptions(
                 Objects.requireNonNullElse(training, hasPortal() ? Duration.ofHours(1) : Duration.ZERO),
                 warmUp,
@@ -232,14 +260,48 @@ public final class BenchCommand implements Callable<Integer> {
                 drivers,
                 Optional.ofNullable(timeline),
                 portal,
-                hasPortal());
+                hasPortal(),
+                trained,
+                () -> machine.ifPresent(own -> {
+                    new ModelFolder(local).keepTraining();
+                    own.leaveCoresToQueryNodes(local);
+                }));
         Report report = Run.execute(benched, workload, scenario, options);
         report.print(System.out);
         return report.passed() ? 0 : 1;
     }
 
     private boolean hasPortal() {
-        return name == Name.PORTAL || queries != null;
+        return name == Name.PORTAL || !queries.isEmpty() || model != null;
+    }
+
+    private List<Integer> steps() {
+        if (queries.size() > 1 && name != Name.PORTAL) {
+            throw new UserError("Only `bench portal` goes in steps. Give --queries one number.");
+        }
+        return queries.isEmpty() ? List.of(10_000) : queries;
+    }
+
+    private Duration portalStep() {
+        return Objects.requireNonNullElse(duration, Duration.ofSeconds(steps().size() == 1 ? 300 : 30));
+    }
+
+    private Optional<ModelMachine> machine(HistoryName history) {
+        if (model == null) {
+            if (cached != null || trained) {
+                throw new UserError("--cached and --trained need --model.");
+            }
+            return Optional.empty();
+        }
+        if (model < 2) {
+            throw new UserError("--model must be at least 2.");
+        }
+        if (analysts != null || !historyQueries.isEmpty() || !drivers.isEmpty() || isolate.wanted) {
+            throw new UserError(
+                    "A model has only the portal, on one machine. Leave out --analysts, --history-queries, --drivers and --isolate.");
+        }
+        return Optional.of(new ModelMachine(
+                history, cached == null ? OptionalDouble.empty() : OptionalDouble.of(cached), cluster.shape.plan()));
     }
 
     private Optional<PortalOptions> portal(Workload workload) {
@@ -256,10 +318,12 @@ public final class BenchCommand implements Callable<Integer> {
                 "PostgreSQL %d will check the portal's answers.%n",
                 PortalChecker.programs().version());
         return Optional.of(new PortalOptions(
-                Objects.requireNonNullElse(queries, 10_000),
+                steps(),
+                portalStep().toMillis(),
+                warmUp.toMillis(),
                 analyses,
                 Objects.requireNonNullElse(templatesSeed, workload.seed()),
-                warmUp.toMillis() / 2));
+                workload.tenants()));
     }
 
     /** A cluster that has a history decides the seed and the starting rows. */
@@ -270,6 +334,10 @@ public final class BenchCommand implements Callable<Integer> {
         Optional<HistoryName> history = LocalCluster.exists(cluster.dir)
                 ? HistoryName.of(LocalCluster.open(cluster.dir).config())
                 : Optional.empty();
+        Tenants tenants = model == null ? Tenants.ALL : new Tenants(model);
+        if (tenants.isModel()) {
+            variants.add(Workload.Variant.LIVED_IN);
+        }
         if (history.isEmpty()
                 && variants.contains(Workload.Variant.LIVED_IN)
                 && (LocalCluster.exists(cluster.dir) || cluster.shape.source != null)) {
@@ -281,26 +349,33 @@ public final class BenchCommand implements Callable<Integer> {
                 && !variants.contains(Workload.Variant.UUID_KEYS)) {
             variants.add(Workload.Variant.LIVED_IN);
         }
-        HistoryName fallback = history.orElseGet(
-                () -> new HistoryName(100_000_000, ThreadLocalRandom.current().nextLong(1L << 48)));
+        HistoryName fallback = history.orElseGet(() -> new HistoryName(
+                tenants.isModel() ? FULL_ROWS : 100_000_000,
+                ThreadLocalRandom.current().nextLong(1L << 48)));
         var chosen = new HistoryName(
                 Objects.requireNonNullElse(startRows, fallback.rows()),
-                Objects.requireNonNullElse(seed, fallback.seed()));
+                Objects.requireNonNullElse(seed, fallback.seed()),
+                tenants);
         if (history.isPresent()) {
             if (!chosen.equals(fallback)) {
-                throw new UserError(
-                        "The cluster's history is %s. Leave out --start-rows and --seed.".formatted(fallback));
+                throw new UserError("The cluster's history is %s. Leave out --start-rows and --seed, and %s."
+                        .formatted(
+                                fallback,
+                                fallback.tenants().isModel()
+                                        ? "give --model " + fallback.tenants().every()
+                                        : "--model"));
             }
             variants.add(Workload.Variant.LIVED_IN);
         }
         return new Workload(
                 chosen.seed(),
-                rate,
+                (int) Math.ceil(rate * tenants.share()),
                 Objects.requireNonNullElse(analysts, hasPortal() ? 0 : 200),
                 chosen.rows(),
                 tables,
                 variants,
-                Objects.requireNonNullElse(patience, scenario.patience()));
+                Objects.requireNonNullElse(patience, scenario.patience()),
+                tenants);
     }
 
     private List<OneFailedNode.Fault> faults() {
@@ -317,7 +392,7 @@ public final class BenchCommand implements Callable<Integer> {
         Duration phase = Objects.requireNonNullElse(duration, Duration.ofSeconds(30));
         return switch (name) {
             case MAIN -> new MainJob(Objects.requireNonNullElse(duration, Duration.ofMinutes(5)));
-            case PORTAL -> new PortalJob(new MainJob(Objects.requireNonNullElse(duration, Duration.ofMinutes(5))));
+            case PORTAL -> new PortalJob(new MainJob(portalStep()), steps());
             case MAINTENANCE -> new Maintenance(phase);
             case ENDURANCE -> new Endurance(Objects.requireNonNullElse(duration, Duration.ofMinutes(30)));
             case GIANT -> new GiantTransaction(phase, Objects.requireNonNullElse(rows, 5_000_000L));

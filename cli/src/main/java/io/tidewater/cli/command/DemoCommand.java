@@ -77,7 +77,7 @@ public final class DemoCommand implements Callable<Integer> {
                 TABLES,
                 Set.of(),
                 watching.patience());
-        var portal = new PortalOptions(QUERIES_PER_SECOND_PER_CORE * cores, 0, workload.seed(), RISE.toMillis());
+        var portal = new PortalOptions(QUERIES_PER_SECOND_PER_CORE * cores, 2 * RISE.toMillis(), 0, workload.seed());
         Report report = Run.execute(new BenchedCluster(local), workload, watching, RunOptions.untrained(portal));
         Phase whole = report.phases().getFirst();
         System.out.printf(

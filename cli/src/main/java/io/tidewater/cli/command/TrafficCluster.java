@@ -6,9 +6,12 @@ import io.tidewater.chaos.fault.Network;
 import io.tidewater.cli.cluster.BenchedCluster;
 import io.tidewater.cli.cluster.ClusterPlan;
 import io.tidewater.cli.cluster.LocalCluster;
+import io.tidewater.cli.cluster.ModelFolder;
+import io.tidewater.cli.cluster.ModelMachine;
 import java.io.OutputStream;
 import java.io.PrintStream;
 import java.nio.file.Path;
+import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -53,10 +56,31 @@ final class TrafficCluster {
         return cluster;
     }
 
-    /** After Ctrl-C the traffic still runs, and would report each node that goes as a failure. */
+    /** A model's folder always stays, since its history takes minutes to write. */
+    LocalCluster up(ModelMachine machine, Map<String, String> defaultSettings, boolean trained) throws SQLException {
+        var folder = new ModelFolder(machine.prepare(dir, shape.plan(), defaultSettings));
+        if (!keep) {
+            Runtime.getRuntime().addShutdownHook(new Thread(() -> {
+                silence();
+                folder.stop();
+            }));
+        }
+        if (trained) {
+            folder.startFromTraining();
+        } else {
+            folder.startFromHistory();
+        }
+        return folder.cluster();
+    }
+
     private static void remove(LocalCluster cluster) {
+        silence();
+        new BenchedCluster(cluster).destroy();
+    }
+
+    /** After Ctrl-C the traffic still runs, and would report each node that goes as a failure. */
+    private static void silence() {
         System.out.flush();
         System.setOut(new PrintStream(OutputStream.nullOutputStream()));
-        new BenchedCluster(cluster).destroy();
     }
 }

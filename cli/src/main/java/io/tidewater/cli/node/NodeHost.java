@@ -60,6 +60,7 @@ public final class NodeHost {
     private void register(Metrics metrics) {
         store.register(metrics);
         disk.start(metrics);
+        MachineFigures.register(metrics);
         highest.ifPresent(it -> it.register(metrics));
         highestApplied.ifPresent(it -> metrics.watch(Gauges.HIGHEST_APPLIED, it::value));
         metrics.watch(Gauges.PID, ProcessHandle.current()::pid);

@@ -1,5 +1,7 @@
 package io.tidewater.base;
 
+import java.util.List;
+
 /** The names in a {@link NodeReport} that other parts read. A node leaves out what it does not know. */
 public final class Gauges {
     /** Source or capture leader: the position of the last commit. */
@@ -62,6 +64,32 @@ public final class Gauges {
     public static final String OBJECTS_CREATED = "client_objects_created_total";
     /** Every client of the store: bytes in the objects that it created. */
     public static final String BYTES_CREATED = "client_bytes_created_total";
+    /** Every client of the store: bytes that it has read. */
+    public static final String BYTES_FETCHED = "client_bytes_fetched_total";
+
+    /** Every node: the time of the cores on which it may run, whoever used them. */
+    public static final String CORES_BUSY = "cores_busy_seconds_total";
+
+    public static final String CORES_DISK_WAIT = "cores_disk_wait_seconds_total";
+    public static final String CORES_STOLEN = "cores_stolen_seconds_total";
+    public static final String CORES_IDLE = "cores_idle_seconds_total";
+    public static final List<String> CORE_SECONDS = List.of(CORES_BUSY, CORES_DISK_WAIT, CORES_STOLEN, CORES_IDLE);
+    /** Every node: bytes between its machine and others. */
+    public static final String LINK_RECEIVED = "link_received_bytes_total";
+
+    public static final String LINK_SENT = "link_sent_bytes_total";
+    /** Every node: bytes that its process has moved from and to the disk itself, not the system's cache. */
+    public static final String DISK_READ = "disk_read_bytes_total";
+
+    public static final String DISK_WRITTEN = "disk_written_bytes_total";
+    /** Every node: bytes that it has allocated on its heap. */
+    public static final String ALLOCATED = "heap_allocated_bytes_total";
+    /** Every node: the {@link Metrics#timer} of its garbage collector's pauses. */
+    public static final String PAUSE = "heap_pause";
+
+    public static final String PAUSE_SECONDS = PAUSE + "_seconds_total";
+    /** Seconds hardly hold a hundred pauses, so their 99th percentile is the longest. */
+    public static final String LONGEST_PAUSE = PAUSE + "_p99_seconds";
 
     private Gauges() {}
 }

@@ -3,17 +3,20 @@ package io.tidewater.base;
 import com.google.common.base.Splitter;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.lang.management.GarbageCollectorMXBean;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.function.ToLongFunction;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** What {@code /proc} knows of processes. */
 public final class Processes {
-    private static final double TICKS_PER_SECOND = 100;
+    public static final double TICKS_PER_SECOND = 100;
 
     private Processes() {}
 
@@ -78,6 +81,35 @@ public final class Processes {
         } catch (IOException _) {
             return _ -> 0;
         }
+    }
+
+    /** The numbers of the cores on which this process may run just now. */
+    public static List<Integer> allowedCores() {
+        String name = "Cpus_allowed_list:";
+        return lines(Path.of("/proc/self/status")).stream()
+                .filter(line -> line.startsWith(name))
+                .flatMap(line -> Splitter.on(',').trimResults().splitToStream(line.substring(name.length())))
+                .map(Splitter.on('-')::splitToList)
+                .flatMap(range -> IntStream.rangeClosed(
+                                Integer.parseInt(range.getFirst()), Integer.parseInt(range.getLast()))
+                        .boxed())
+                .toList();
+    }
+
+    /** None if the kernel does not keep that file. */
+    public static List<String> lines(Path file) {
+        try {
+            return Files.readAllLines(file);
+        } catch (IOException _) {
+            return List.of();
+        }
+    }
+
+    /** This process's garbage collectors, without those that count the time for which they run beside its threads. */
+    public static List<GarbageCollectorMXBean> pausingCollectors() {
+        return ManagementFactory.getGarbageCollectorMXBeans().stream()
+                .filter(collector -> !collector.getName().endsWith("Cycles"))
+                .toList();
     }
 
     /** RocksDB and DuckDB unpack themselves into the temporary folder, where a killed process would leave them. */

@@ -72,6 +72,7 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
     private final LongAdder requests = new LongAdder();
     private final LongAdder objectsCreated = new LongAdder();
     private final LongAdder bytesCreated = new LongAdder();
+    private final LongAdder bytesFetched = new LongAdder();
     private volatile long answeredNanos = System.nanoTime();
 
     public S3ObjectStore(S3Location location, AwsCredentialsProvider credentials) {
@@ -220,6 +221,7 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
                 () -> Duration.ofNanos(System.nanoTime() - answeredNanos).toSeconds());
         metrics.watch(Gauges.OBJECTS_CREATED, objectsCreated::sum);
         metrics.watch(Gauges.BYTES_CREATED, bytesCreated::sum);
+        metrics.watch(Gauges.BYTES_FETCHED, bytesFetched::sum);
     }
 
     public ReadSigner readSigner() {
@@ -279,6 +281,7 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
             int size = Math.toIntExact(body.response().contentLength());
             byte[] bytes = arrays.apply(size);
             ByteStreams.readFully(body, bytes, 0, size);
+            bytesFetched.add(size);
             return Optional.of(bytes);
         } catch (NoSuchKeyException _) {
             return Optional.empty();

@@ -3,6 +3,7 @@ package io.tidewater.bench;
 import io.tidewater.base.Json;
 import io.tidewater.bench.kestrel.Workload;
 import io.tidewater.bench.measure.Phase;
+import io.tidewater.bench.measure.TimeTable;
 import java.io.PrintStream;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -22,6 +23,8 @@ public record Report(
         Workload workload,
         Map<String, Object> results,
         List<Phase> phases,
+        TimeTable times,
+        String timesInWords,
         int answersChecked,
         long audits,
         Map<String, Long> commitErrors) {
@@ -30,6 +33,7 @@ public record Report(
     public void print(PrintStream out) {
         phases.forEach(phase -> out.println(phase.describe()));
         results.forEach((name, value) -> out.println(name + ": " + value));
+        out.println(timesInWords);
         out.printf("%d answers checked against the model, and %d audits.%n", answersChecked, audits);
         out.println(passed ? "Every gate passed." : "Gates missed:\n  " + String.join("\n  ", missedGates));
         Map<String, Object> json = new LinkedHashMap<>(Map.of("passed", passed));
@@ -41,6 +45,8 @@ public record Report(
         json.put("start_rows", workload.startRows());
         json.put("variants", workload.variants());
         json.put("phases", phases);
+        json.put("model", workload.tenants().every());
+        json.put("where_the_time_goes", times);
         json.putAll(results);
         json.put("answers_checked", answersChecked);
         json.put("audits", audits);

@@ -16,6 +16,8 @@ import java.util.Set;
  * @param drivers the machines that drive the analysts, if this one does not
  * @param timelineFile gets one line of figures for each second
  * @param checksPortal whether a PostgreSQL of this machine is asked the portal's sampled queries again
+ * @param isLoaded whether the cluster has the starting rows already
+ * @param beforeTraffic runs once the training has ended
  */
 public record RunOptions(
         Duration training,
@@ -25,7 +27,9 @@ public record RunOptions(
         List<InetSocketAddress> drivers,
         Optional<Path> timelineFile,
         Optional<PortalOptions> portal,
-        boolean checksPortal) {
+        boolean checksPortal,
+        boolean isLoaded,
+        Runnable beforeTraffic) {
     /** Dashboards and the portal from the first moment, on a machine that may have no PostgreSQL. */
     public static RunOptions untrained(PortalOptions portal) {
         return new RunOptions(
@@ -36,6 +40,8 @@ public record RunOptions(
                 List.of(),
                 Optional.empty(),
                 Optional.of(portal),
-                false);
+                false,
+                false,
+                () -> {});
     }
 }

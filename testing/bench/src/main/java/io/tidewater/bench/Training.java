@@ -14,6 +14,7 @@ import io.tidewater.bench.kestrel.Workload;
 import io.tidewater.bench.measure.Figures;
 import io.tidewater.bench.measure.HistoryFigures;
 import io.tidewater.bench.measure.Spread;
+import io.tidewater.bench.measure.Stage;
 import io.tidewater.bench.measure.Timeline;
 import io.tidewater.bench.portal.PortalCrowd;
 import io.tidewater.bench.portal.PortalRecord;
@@ -30,32 +31,53 @@ import java.util.stream.Stream;
  * The run's queries with other parameters, so that the mirror can build what it would for a user. Nothing is written
  * meanwhile, so it may last as long as that takes without filling the source's disk.
  *
- * <p>With the portal it ends early, once the indexes have been complete for a while, and the query nodes have loaded their tenants.
- * It then waits a few minutes at most for them to stop building shapes.
- *
- * @param indexedAfterSeconds when the indexes last changed
- * @param bytesWritten to the store, by all nodes
+ * <p>With the portal the queries end early, once the indexes have been complete for a while. The query nodes are then left alone
+ * until they stop fetching and computing, whatever it is that they load or build.
  */
-record Training(
-        double seconds,
-        double indexedAfterSeconds,
-        long bytesWritten,
-        long storeBytesBefore,
-        long storeBytesAfter,
-        Spread dashboardMs,
-        Map<HistoryQuery, HistoryFigures> history) {
+final class Training {
     private static final int MOST_ANALYSTS = 200;
-
-    /** An index with more has yet to merge its first build, and no tenant is loaded ahead from it. */
-    private static final int MOST_MERGED_RUNS = 16;
-
+    private static final long BETWEEN_SAMPLES = 2 * Micros.SECOND;
     private static final Duration PROGRESS = Duration.ofSeconds(10);
-    private static final long SETTLED = 25 * Micros.SECOND;
-    private static final long MOST_FOR_SHAPES = 180 * Micros.SECOND;
+    private static final long SETTLED = 20 * Micros.SECOND;
+    private static final long MOST_FOR_WARMING = 300 * Micros.SECOND;
+    private static final double QUIET_CORES = 0.4;
+    private static final double QUIET_BYTES_PER_SECOND = 1e6;
 
-    static Training run(Cluster cluster, Workload measured, Facts facts, RunOptions options, Consumer<String> wrong) {
-        System.out.println("Training for " + options.training().toSeconds() + " s.");
-        Workload workload = measured.withSeed(~measured.seed());
+    /**
+     * @param indexedAfterSeconds when the indexes last changed
+     * @param bytesWritten to the store, by all nodes
+     */
+    record Summary(
+            double seconds,
+            double indexedAfterSeconds,
+            long bytesWritten,
+            long storeBytesBefore,
+            long storeBytesAfter,
+            Spread dashboardMs,
+            Map<HistoryQuery, HistoryFigures> history) {}
+
+    record Outcome(Summary summary, List<Stage> stages) {}
+
+    private final Cluster cluster;
+    private final Timeline timeline = new Timeline();
+    private final PortalRecord visits = new PortalRecord();
+    private final long start;
+    private final long end;
+
+    private Training(Cluster cluster, Duration most) {
+        this.cluster = cluster;
+        timeline.record(cluster.status());
+        start = Micros.now();
+        end = start + Micros.of(most);
+    }
+
+    static Outcome run(Cluster cluster, Workload measured, Facts facts, RunOptions options, Consumer<String> wrong) {
+        System.out.println("Training for " + options.training().toSeconds() + " s at most.");
+        return new Training(cluster, options.training())
+                .run(measured.withSeed(~measured.seed()), facts, options, wrong);
+    }
+
+    private Outcome run(Workload workload, Facts facts, RunOptions options, Consumer<String> wrong) {
         var readings = new Readings(facts, 0, wrong);
         var crowd = new LocalCrowd(cluster, workload, facts::startShipments, readings);
         crowd.connect(0, Math.min(workload.analysts(), MOST_ANALYSTS));
@@ -66,60 +88,72 @@ record Training(
                 readings,
                 options.historyQueries(),
                 options.historyTimeout());
-        var visits = new PortalRecord();
         Optional<PortalCrowd> portal =
                 options.portal().map(load -> new PortalCrowd(cluster, load.forTraining(), readings, visits));
-        var timeline = new Timeline();
-        timeline.record(cluster.status());
-        long start = Micros.now();
-        crowd.begin(start, RowClock.stoppedAt(facts.historyEnd()));
-        historians.begin(start);
-        long end = start + Micros.of(options.training());
-        portal.ifPresent(visitors -> visitors.begin(start, RowClock.stoppedAt(facts.historyEnd())));
+        long connected = Micros.now();
+        crowd.begin(connected, RowClock.stoppedAt(facts.historyEnd()));
+        historians.begin(connected);
+        portal.ifPresent(visitors -> visitors.begin(connected, RowClock.stoppedAt(facts.historyEnd())));
+        long indexed = awaitIndexes(portal.isPresent());
+        portal.ifPresent(PortalCrowd::stop);
+        historians.stop();
+        crowd.stop();
+        awaitQuietQueryNodes();
+        List<Timeline.Sample> all = timeline.between(start, Micros.now());
+        Stage indexes = Stage.of("first indexes", all, Role.APPLY, Gauges.BYTES_CREATED);
+        List<Timeline.Sample> afterIndexes = timeline.between(start + indexes.allDone() * Micros.SECOND, Micros.now());
+        return new Outcome(
+                new Summary(
+                        Figures.rounded(Micros.secondsSince(start)),
+                        Figures.rounded((indexed - start) / (double) Micros.SECOND),
+                        Math.round(Timeline.growth(all, Gauges.BYTES_CREATED, Role.values())),
+                        Timeline.peak(List.of(all.getFirst()), ClusterStatus::storeBytes),
+                        Timeline.peak(List.of(all.getLast()), ClusterStatus::storeBytes),
+                        Figures.waits(Stream.concat(readings.reads().stream(), visits.dashboards())),
+                        HistoryFigures.of(historians.asked().stream())),
+                List.of(indexes, Stage.of("warming", afterIndexes, Role.QUERY, Gauges.BYTES_FETCHED)));
+    }
+
+    /** Returns when they last changed. */
+    private long awaitIndexes(boolean endsEarly) {
         var indexes = new Indexes(false, "");
         long changed = start;
-        long unready = start;
-        long shaped = start;
-        long mostShapes = 0;
-        boolean isDone = false;
-        while (Micros.now() < end && !isDone) {
-            Micros.sleepUntil(Math.min(end, Micros.now() + Micros.of(PROGRESS)));
+        for (boolean isDone = false; Micros.now() < end && !isDone; ) {
+            List<Timeline.Sample> last = watch();
             Indexes before = indexes;
             indexes = Indexes.of(cluster);
             changed = indexes.equals(before) ? changed : Micros.now();
             System.out.printf("Trained for %.0f s. %s%n", Micros.secondsSince(start), indexes.description);
-            if (portal.isPresent()) {
-                ClusterStatus status = cluster.status();
-                long toLoad = total(status, Gauges.TENANTS_TO_LOAD);
-                long shapes = total(status, Gauges.SHAPES);
-                shaped = shapes > mostShapes || total(status, Gauges.SHAPE_BUILDS) > 0 ? Micros.now() : shaped;
-                mostShapes = Math.max(mostShapes, shapes);
-                System.out.printf(
-                        "        %s; %,d tenants to load; %d shapes%n", visits.progress(PROGRESS), toLoad, shapes);
-                boolean isReady = indexes.areComplete && toLoad == 0 && Micros.now() > changed + SETTLED;
-                unready = isReady ? unready : Micros.now();
-                isDone = isReady && Micros.now() > Math.min(shaped + SETTLED, unready + MOST_FOR_SHAPES);
+            if (endsEarly) {
+                System.out.println("        " + visits.progress(PROGRESS));
+                isDone = indexes.areComplete && Micros.now() >= changed + SETTLED && isQuiet(last, Role.APPLY);
             }
         }
-        portal.ifPresent(PortalCrowd::stop);
-        historians.stop();
-        crowd.stop();
-        timeline.record(cluster.status());
-        List<Timeline.Sample> ends = timeline.between(start, Micros.now());
-        return new Training(
-                Figures.rounded(Micros.secondsSince(start)),
-                Figures.rounded((changed - start) / (double) Micros.SECOND),
-                Math.round(Timeline.growth(ends, Gauges.BYTES_CREATED, Role.values())),
-                Timeline.peak(ends.subList(0, 1), ClusterStatus::storeBytes),
-                Timeline.peak(ends.subList(1, 2), ClusterStatus::storeBytes),
-                Figures.waits(Stream.concat(readings.reads().stream(), visits.dashboards())),
-                HistoryFigures.of(historians.asked().stream()));
+        return changed;
     }
 
-    private static long total(ClusterStatus status, String gauge) {
-        return status.nodes().stream()
-                .mapToLong(node -> node.gauges().getOrDefault(gauge, 0).longValue())
-                .sum();
+    private void awaitQuietQueryNodes() {
+        long latest = Math.min(end, Micros.now() + MOST_FOR_WARMING);
+        while (Micros.now() < latest && !isQuiet(watch(), Role.QUERY)) {
+            System.out.printf("Trained for %.0f s. The query nodes are still at work.%n", Micros.secondsSince(start));
+        }
+    }
+
+    /** Waits until progress is due to be shown, and returns the samples of that time. */
+    private List<Timeline.Sample> watch() {
+        long from = Micros.now();
+        long until = Math.min(end, from + Micros.of(PROGRESS));
+        do {
+            Micros.sleepUntil(Math.min(until, Micros.now() + BETWEEN_SAMPLES));
+            timeline.record(cluster.status());
+        } while (Micros.now() < until);
+        return timeline.between(from, Micros.now());
+    }
+
+    private static boolean isQuiet(List<Timeline.Sample> window, Role role) {
+        double seconds = (window.getLast().time() - window.getFirst().time()) / (double) Micros.SECOND;
+        return Timeline.mostGrowth(window, Gauges.CPU_SECONDS, role) <= QUIET_CORES * seconds
+                && Timeline.mostGrowth(window, Gauges.BYTES_FETCHED, role) <= QUIET_BYTES_PER_SECOND * seconds;
     }
 
     private record Indexes(boolean areComplete, String description) {
@@ -129,9 +163,7 @@ record Training(
                         applied,
                         "SELECT table_name, column_name, runs, bytes, target_rows - covered_rows FROM tidewater.indexes ORDER BY 1, 2, 4");
                 return new Indexes(
-                        rows.stream()
-                                .allMatch(row -> row.getLast().equals(0L)
-                                        && ((Number) row.get(2)).longValue() <= MOST_MERGED_RUNS),
+                        rows.stream().allMatch(row -> row.getLast().equals(0L)),
                         "Indexes, with runs, bytes and rows to go: " + rows);
             } catch (SQLException e) {
                 return new Indexes(false, "The indexes cannot be listed: " + e.getMessage());

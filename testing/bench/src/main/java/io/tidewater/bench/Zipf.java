@@ -12,9 +12,13 @@ public final class Zipf {
     private final int[] guide;
 
     public Zipf(int count, double exponent) {
-        cumulative = IntStream.rangeClosed(1, count)
-                .mapToDouble(rank -> Math.pow(rank, -exponent))
-                .toArray();
+        this(IntStream.rangeClosed(1, count), exponent);
+    }
+
+    /** Draws places in a list of some of the law's ranks, which count from 1. */
+    public Zipf(IntStream ranks, double exponent) {
+        cumulative = ranks.mapToDouble(rank -> Math.pow(rank, -exponent)).toArray();
+        int count = cumulative.length;
         Arrays.parallelPrefix(cumulative, Double::sum);
         guide = IntStream.rangeClosed(0, 1 << GUIDE_BITS)
                 .map(top -> top == 1 << GUIDE_BITS ? count - 1 : search((long) top << -GUIDE_BITS, 0, count))

@@ -4,13 +4,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.apply.work.Limits;
 import io.tidewater.bench.kestrel.Commit;
+import io.tidewater.bench.kestrel.Facts;
 import io.tidewater.bench.kestrel.LivedInHistory;
+import io.tidewater.bench.kestrel.Tenants;
 import io.tidewater.table.metalog.Segment.Kind;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.assertj.core.data.Percentage;
 import org.junit.jupiter.api.Test;
 
 class LivedInHistoryTest {
@@ -62,6 +66,27 @@ class LivedInHistoryTest {
                 assertThat(covered).isEqualTo(history.shipments());
             }
         }
+    }
+
+    @Test
+    void aModelsTenantsBookAsMuchAsAtFullSizeAndAsRecently() {
+        var tenants = new Tenants(128);
+        Facts full = new HistoryName(2_000_000_000L, 7).facts();
+        Facts model = new HistoryName(2_000_000_000L, 7, tenants).facts();
+        for (long since : List.of(0L, LivedInHistory.END - 10 * MINUTE)) {
+            for (IntPredicate chosen : List.<IntPredicate>of(
+                    customer -> customer == tenants.customer(0),
+                    customer -> customer > 1000 && (customer - tenants.customer(0)) % tenants.every() == 0)) {
+                assertThat(bookings(model, since, chosen))
+                        .isCloseTo(bookings(full, since, chosen), Percentage.withPercentage(5));
+            }
+        }
+    }
+
+    private static long bookings(Facts facts, long since, IntPredicate customers) {
+        return IntStream.range(0, facts.startShipments())
+                .filter(shipment -> facts.historicTime(shipment) >= since && customers.test(facts.customer(shipment)))
+                .count();
     }
 
     private static LivedInHistory history(long rows) {

@@ -28,6 +28,7 @@ public final class PortalChecker {
     /** PostgreSQL takes about a minute to load so many. */
     private static final int MOST_SHIPMENTS = 250_000;
 
+    private static final int LARGE_MODEL = 32;
     private static final int SIZING_SAMPLE = 4_000_000;
     private static final int AT_ONCE = 4;
 
@@ -109,7 +110,8 @@ public final class PortalChecker {
         for (int shipment = 0; shipment < booked; shipment += step) {
             sizes[facts.customer(shipment)] += step;
         }
-        int room = MOST_SHIPMENTS;
+        // A small model is run to save time.
+        int room = MOST_SHIPMENTS / Math.ceilDiv(workload.tenants().every(), LARGE_MODEL);
         for (Answer answer : answers) {
             int tenant = answer.request().subject();
             // A large tenant leaves room for the small ones.

@@ -47,7 +47,7 @@ public final class Facts {
     private static final List<String> DESCRIPTIONS = IntStream.range(0, SKUS)
             .mapToObj(sku -> "%s, %s, lot %d".formatted(PACKINGS.get(sku % PACKINGS.size()), category(sku), sku % 997))
             .toList();
-    private static final Zipf CUSTOMER_RANKS = new Zipf(CUSTOMERS, 1.1);
+    private static final Zipf CUSTOMER_RANKS = Tenants.ALL.bySize();
     private static final Zipf DEPOT_RANKS = new Zipf(DEPOTS, 1.1);
     private static final Zipf SKU_RANKS = new Zipf(SKUS, 1.1);
 
@@ -72,6 +72,8 @@ public final class Facts {
     private final long seed;
     private final boolean uuidKeys;
     private final int startShipments;
+    private final Tenants tenants;
+    private final Zipf tenantsBySize;
     private final @Nullable LivedInHistory livedIn;
     private final long historyEnd;
 
@@ -79,7 +81,9 @@ public final class Facts {
         seed = workload.seed();
         uuidKeys = workload.variants().contains(Workload.Variant.UUID_KEYS);
         startShipments = workload.startShipments();
-        livedIn = workload.isLivedIn() ? new LivedInHistory(seed, startShipments) : null;
+        tenants = workload.tenants();
+        tenantsBySize = tenants.isModel() ? tenants.bySize() : CUSTOMER_RANKS;
+        livedIn = workload.isLivedIn() ? new LivedInHistory(seed, startShipments, tenants.share()) : null;
         historyEnd = livedIn == null ? Micros.now() : LivedInHistory.END;
     }
 
@@ -136,7 +140,7 @@ public final class Facts {
     }
 
     public int customer(int shipment) {
-        return CUSTOMER_RANKS.rank(bits(shipment, 0, Draw.CUSTOMER));
+        return tenants.customer(tenantsBySize.rank(bits(shipment, 0, Draw.CUSTOMER)));
     }
 
     public int depot(int shipment) {

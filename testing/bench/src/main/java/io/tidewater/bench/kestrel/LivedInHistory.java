@@ -37,10 +37,13 @@ public final class LivedInHistory {
     private final long peakDelay;
     private final long quietDelay;
 
-    LivedInHistory(long seed, int shipments) {
+    /** @param share of all bookings, which a model has */
+    LivedInHistory(long seed, int shipments, double share) {
         this.seed = Facts.mix(seed);
         this.shipments = shipments;
-        peakStart = shipments - (int) Math.min(shipments / 2, PEAK_BOOKINGS_PER_SECOND * PEAK_TIME / Micros.SECOND);
+        peakStart = shipments
+                - (int) Math.min(
+                        shipments / 2, Math.round(share * PEAK_BOOKINGS_PER_SECOND * PEAK_TIME / Micros.SECOND));
         peakGap = PEAK_TIME / (shipments - peakStart);
         quietGap = (Facts.HISTORY - PEAK_TIME) / peakStart;
         peakDelay = SOON / peakGap;

@@ -9,11 +9,18 @@ import java.util.random.RandomGenerator;
  * The size and shape of a run.
  *
  * @param rate commits offered each second
- * @param startRows rows that are applied before traffic starts
+ * @param startRows rows that are applied before traffic starts, of which a model has its tenants' share
  * @param patience how long a client waits for a silent node before it reconnects
  */
 public record Workload(
-        long seed, int rate, int analysts, long startRows, int tables, Set<Variant> variants, Duration patience) {
+        long seed,
+        int rate,
+        int analysts,
+        long startRows,
+        int tables,
+        Set<Variant> variants,
+        Duration patience,
+        Tenants tenants) {
     /** A shipment, its invoice and 5 to 40 line items. */
     public static final double ROWS_PER_SHIPMENT = 24.5;
 
@@ -49,12 +56,17 @@ public record Workload(
         }
     }
 
+    public Workload(
+            long seed, int rate, int analysts, long startRows, int tables, Set<Variant> variants, Duration patience) {
+        this(seed, rate, analysts, startRows, tables, variants, patience, Tenants.ALL);
+    }
+
     public boolean isLivedIn() {
         return variants.contains(Variant.LIVED_IN);
     }
 
     public Workload withSeed(long other) {
-        return new Workload(other, rate, analysts, startRows, tables, variants, patience);
+        return new Workload(other, rate, analysts, startRows, tables, variants, patience, tenants);
     }
 
     /** A shipment of the last five minutes, when so many have been booked. */
@@ -64,7 +76,7 @@ public record Workload(
     }
 
     public int startShipments() {
-        return Math.toIntExact(Math.max(2 * Population.HOT, (long) (startRows / ROWS_PER_SHIPMENT)));
+        return Math.toIntExact(Math.max(2 * Population.HOT, (long) (startRows * tenants.share() / ROWS_PER_SHIPMENT)));
     }
 
     double bookShare() {

@@ -15,6 +15,7 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -44,19 +45,46 @@ public final class Timeline {
 
     /** How much a counter grew on the nodes of some roles. A restarted node counts from zero. */
     public static double growth(List<Sample> window, String counter, Role... roles) {
+        double[] sums = growthSoFar(window, counter, node -> List.of(roles).contains(node.role()));
+        return sums.length == 0 ? 0 : sums[sums.length - 1];
+    }
+
+    /** The same for the one node of the role on which it grew most. */
+    public static double mostGrowth(List<Sample> window, String counter, Role role) {
+        return window.getLast().status().nodes().stream()
+                .filter(node -> node.role() == role)
+                .mapToDouble(node ->
+                        growthSoFar(window, counter, each -> each.name().equals(node.name()))[window.size() - 1])
+                .max()
+                .orElse(0);
+    }
+
+    /** One sum for each sample. */
+    static double[] growthSoFar(List<Sample> window, String counter, Predicate<NodeStatus> chosen) {
         Map<String, Double> last = new HashMap<>();
+        double[] sums = new double[window.size()];
         double sum = 0;
-        for (Sample sample : window) {
-            for (NodeStatus node : sample.status().nodes()) {
-                Number value = node.gauges().get(counter);
-                if (value != null && List.of(roles).contains(node.role())) {
+        for (int i = 0; i < sums.length; i++) {
+            for (NodeStatus node : window.get(i).status().nodes()) {
+                Number value = chosen.test(node) ? node.gauges().get(counter) : null;
+                if (value != null) {
                     double before =
                             Objects.requireNonNullElse(last.put(node.name(), value.doubleValue()), value.doubleValue());
                     sum += value.doubleValue() - (value.doubleValue() >= before ? before : 0);
                 }
             }
+            sums[i] = sum;
         }
-        return sum;
+        return sums;
+    }
+
+    static double highest(List<Sample> window, String gauge, Role role) {
+        return window.stream()
+                .flatMap(sample -> sample.status().nodes().stream())
+                .filter(node -> node.role() == role)
+                .mapToDouble(node -> node.gauges().getOrDefault(gauge, 0).doubleValue())
+                .max()
+                .orElse(0);
     }
 
     /** CPU seconds by role, with capture's threads taken out of the source's process. */

@@ -3,7 +3,6 @@ package io.tidewater.bench.portal;
 import io.tidewater.bench.Cluster;
 import io.tidewater.bench.Threads;
 import io.tidewater.bench.dashboard.Readings;
-import io.tidewater.bench.kestrel.Facts;
 import io.tidewater.bench.kestrel.Micros;
 import io.tidewater.bench.kestrel.RowClock;
 import java.time.Instant;
@@ -37,11 +36,11 @@ public final class PortalCrowd {
         double share = 1.0 / cluster.queryNodes();
         nodes = new Balancer(
                 cluster,
-                Math.clamp(Math.round(options.queries() * USUAL_SECONDS * share), 32, 128),
+                Math.clamp(Math.round(options.highestRate() * USUAL_SECONDS * share), 32, 128),
                 Math.clamp(Math.round(2 * options.analyses() * (double) Visitors.TIMEOUT.toSeconds() * share), 1, 32));
         visitors = new Visitors(
                 KestrelPortal.templates(),
-                new Visitors.Audience(random -> random.nextInt(Facts.CUSTOMERS), options.analyses()),
+                new Visitors.Audience(options.tenants()::drawEvenly, options.analyses()),
                 options.seed(),
                 ThreadLocalRandom.current().nextLong());
     }
@@ -54,7 +53,7 @@ public final class PortalCrowd {
         Visitors.Site site = new Visitors.Site() {
             @Override
             public double rate(double seconds) {
-                return options.queries() * Math.min(1, 0.1 + 900 * seconds / Math.max(1, options.riseMillis()));
+                return options.rateAt(seconds);
             }
 
             @Override

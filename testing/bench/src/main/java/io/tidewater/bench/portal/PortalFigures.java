@@ -41,6 +41,12 @@ public record PortalFigures(
                     Template.costliest(queries, PortalQuery::template, PortalQuery::microsOnConnection, 4));
         }
 
+        /** The median, the p90, and the percentage that failed. */
+        public String inBrief() {
+            long failed = failures.values().stream().mapToLong(Long::longValue).sum();
+            return "%.0f, %.0f, %.0f".formatted(waitMs.p50(), waitMs.p90(), 100.0 * failed / Math.max(1, queries));
+        }
+
         @Override
         public String toString() {
             return "%,d queries, %,d answered a second; p50 %,.1f, p90 %,.1f, p99 %,.1f ms; failed %s; costliest %s"

@@ -35,9 +35,8 @@ public record MainJob(Duration duration) implements Scenario {
         run.window("last quarter", from + 3 * quarter, from + 4 * quarter);
     }
 
-    @Override
-    public List<String> missedGates(List<Phase> phases) {
-        Phase all = phases.getFirst();
+    /** The gates that one phase decides. */
+    static List<String> missedIn(Phase all) {
         List<String> missed = new ArrayList<>();
         if (all.acknowledgedShare() < MIN_ACKNOWLEDGED) {
             missed.add(
@@ -58,6 +57,13 @@ public record MainJob(Duration duration) implements Scenario {
                 missed.add("%s: %s.".formatted(query, figures));
             }
         });
+        return missed;
+    }
+
+    @Override
+    public List<String> missedGates(List<Phase> phases) {
+        Phase all = phases.getFirst();
+        List<String> missed = new ArrayList<>(missedIn(all));
         Phase before = phases.get(1);
         Phase after = phases.get(2);
         // The slack is a second of log, an apply round of rows, and ten seconds of objects.

@@ -10,6 +10,7 @@ import io.tidewater.cluster.TestCluster;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -79,6 +80,27 @@ class HistoryIT {
             TestCluster.Output verified = cluster.run("verify");
             assertThat(verified.exitCode()).isEqualTo(1);
             assertThat(verified.out()).contains("line_items: DIFFERENT", "customers: 100,000 rows, equal");
+        }
+    }
+
+    @Test
+    void aModelGoesInStepsAndStartsAgainFromItsTrainingAndItsHistory(@TempDir Path dir) throws IOException {
+        TestCluster.assumeCoresForTenNodes();
+        String model = "bench portal --model 64 --queries 1000,2000 --analyses 1 --tables 32 --training 1s"
+                + " --warm-up 0s --duration 2s --store-latency none --set apply.interval=500ms";
+        try (var cluster = new TestCluster(dir)) {
+            assertThat(cluster.run(model + " --start-rows 20M --trained").err()).contains("No training has ended");
+            for (String start : List.of("", " --trained --cached 0.5", "")) {
+                JsonNode report = last(cluster.run(model + start));
+                assertRight(report);
+                assertThat(report.at("/where_the_time_goes/stages")).hasSize(2);
+                assertThat(report.at("/where_the_time_goes/steps/1/name").asText())
+                        .isEqualTo("step 2 at 2000");
+                assertThat(report.at("/where_the_time_goes/steps/1/usage/query/busy_percent")
+                                .asDouble())
+                        .isPositive();
+            }
+            assertThat(cluster.run("bench portal --model 32").err()).contains("give --model 64");
         }
     }
 
