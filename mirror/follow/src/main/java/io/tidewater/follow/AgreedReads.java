@@ -99,7 +99,7 @@ final class AgreedReads {
     }
 
     private boolean isRecorded(Database database, Served served) {
-        return !served.oldFormat() && agreement.isRecorded(database.ordinal(), served.slot());
+        return !served.hasNoEntry() && agreement.isRecorded(database.ordinal(), served.slot());
     }
 
     /** Empty while that is before the position that the session waits for. */
@@ -139,7 +139,7 @@ final class AgreedReads {
             if (timeline.lostBecause().isPresent()) {
                 continue;
             }
-            if (served.oldFormat()) {
+            if (served.hasNoEntry()) {
                 safe(database).raise(served.snapshot());
                 return new ProvenReads.UncheckedRead(byHead.admit(served.snapshot(), options));
             }
@@ -154,7 +154,7 @@ final class AgreedReads {
     private boolean needsStore(Timeline timeline, Database database, ReadOptions options) {
         Served served = timeline.served(database);
         Duration allowed = options.maxStaleness();
-        return served.oldFormat()
+        return served.hasNoEntry()
                 || agreement.membership().isVacant()
                 || (database == Database.LIVE && timeline.isFull())
                 || !byHead.hasReached(served.snapshot(), options)

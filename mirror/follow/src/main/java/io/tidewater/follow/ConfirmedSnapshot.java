@@ -10,28 +10,10 @@ import java.util.function.Consumer;
 
 /** The newest snapshot of one log that is known to be no forgery. Its entry is in the {@link Tail} before anyone sees it. */
 final class ConfirmedSnapshot {
-    /** The first format that no release without agreement can read. */
-    private static final int AGREED_FORMAT = 2;
-
-    /** The first format that no release can read to which a watched membership is unknown. */
-    private static final int WATCHED_FORMAT = 3;
-
-    /** The first format that no release can read whose rounds need every member. */
-    private static final int QUORUM_FORMAT = 4;
-
-    /** @param format of the slot's entry, or 0 if the log is empty */
-    record Served(MirrorSnapshot snapshot, long slot, int format) {
-        /** Whether an older release may be serving this slot too, by the store's head. */
-        boolean oldFormat() {
-            return format < AGREED_FORMAT;
-        }
-
-        boolean allowsWatching() {
-            return format >= WATCHED_FORMAT;
-        }
-
-        boolean allowsSpares() {
-            return format >= QUORUM_FORMAT;
+    /** @param slot 0 if the log is empty */
+    record Served(MirrorSnapshot snapshot, long slot) {
+        boolean hasNoEntry() {
+            return slot == 0;
         }
     }
 
@@ -45,7 +27,7 @@ final class ConfirmedSnapshot {
     ConfirmedSnapshot(Optional<Entry> head, MirrorSnapshot snapshot, Tail tail, Consumer<MirrorSnapshot> listener) {
         this.tail = tail;
         this.listener = listener;
-        served = new Served(snapshot, 0, 0);
+        served = new Served(snapshot, 0);
         head.ifPresent(entry -> serve(entry, snapshot));
     }
 
@@ -60,7 +42,7 @@ final class ConfirmedSnapshot {
     /** The last entry's snapshot now stands on a later version. */
     synchronized void replaceLast(MirrorSnapshot snapshot) {
         if (doubtful.isEmpty()) {
-            served = new Served(snapshot, served.slot, served.format);
+            served = new Served(snapshot, served.slot);
             listener.accept(snapshot);
         } else {
             doubtful.add(new Doubtful(doubtful.removeLast().entry, snapshot));
@@ -77,6 +59,6 @@ final class ConfirmedSnapshot {
     private void serve(Entry entry, MirrorSnapshot snapshot) {
         tail.add(entry);
         listener.accept(snapshot);
-        served = new Served(snapshot, entry.slot().value(), entry.format());
+        served = new Served(snapshot, entry.slot().value());
     }
 }

@@ -17,7 +17,6 @@ import io.tidewater.base.RetryPolicy;
 import io.tidewater.base.Role;
 import io.tidewater.base.SeenByQueryNodes;
 import io.tidewater.base.Settings;
-import io.tidewater.follow.ConfirmedSnapshot.Served;
 import io.tidewater.follow.HeadCheck.NoAnswerException;
 import io.tidewater.follow.agree.Agreement;
 import io.tidewater.follow.agree.Member;
@@ -121,8 +120,7 @@ public final class MirrorFollower implements Mirror, AutoCloseable {
                     log,
                     follower::readHeads,
                     given.wantsSeat,
-                    () -> given.hasPeers && follower.serves(Served::allowsWatching),
-                    () -> follower.serves(Served::allowsSpares),
+                    () -> given.hasPeers && follower.serves(live -> !live.hasNoEntry()),
                     environment);
             return new Agreeing(agreement, keeper, new AgreedReads(follower, reads, agreement, keeper, environment));
         });

@@ -10,7 +10,6 @@ import io.tidewater.follow.agree.MembershipKeeper;
 import io.tidewater.follow.agree.MembershipLog;
 import io.tidewater.follow.agree.Note;
 import io.tidewater.follow.agree.Peers;
-import io.tidewater.log.Entry;
 import io.tidewater.scan.Cancellation;
 import io.tidewater.scan.ReadException;
 import io.tidewater.scan.ReadException.Reason;
@@ -168,20 +167,6 @@ class AgreedReadsTest {
     }
 
     @Test
-    void aLoneMemberStaysIrreplaceableWhileAnEarlierReleaseCanServe() {
-        hasPeers = true;
-        var log = new MembershipLog(written.store, environment);
-        publishInFormat(2);
-        MirrorFollower node = start("a", true);
-        assertThat(log.newest(Membership.NONE).watched()).isFalse();
-
-        publish();
-        settle(node);
-
-        assertThat(log.newest(Membership.NONE).replaceable()).isTrue();
-    }
-
-    @Test
     void bothDatabasesAnswerThroughALongOutageUnlessTheSessionAsksForMore() {
         publish();
         MirrorFollower node = start("a", true);
@@ -290,19 +275,6 @@ class AgreedReadsTest {
         assertThat(position(node)).isEqualTo(1);
     }
 
-    @Test
-    void aLogThatAnOlderReleaseCanServeIsReadByItsHead() {
-        publishInFormat(1);
-        MirrorFollower node = start("a", true);
-        publishInFormat(1);
-        assertThat(position(node)).isEqualTo(2);
-
-        publish();
-        assertThat(position(node)).isEqualTo(3);
-        refuseAll();
-        assertThat(position(node)).isEqualTo(3);
-    }
-
     private MirrorFollower start(String name, boolean wantsSeat) {
         Peers peers = (to, request) -> {
             MirrorFollower callee = reachable.get(to.host());
@@ -352,16 +324,6 @@ class AgreedReadsTest {
         publish();
         written.compact();
         written.apply();
-    }
-
-    private void publishInFormat(int format) {
-        publish();
-        Entry last = written.lastBatch();
-        String key = "metalog/%020d".formatted(last.slot().value());
-        var old = new Entry(
-                last.slot(), last.id(), last.predecessor(), last.epoch(), last.mirror(), last.payload(), format);
-        written.store.delete(key);
-        written.store.create(key, old.encode());
     }
 
     private void refuseAll() {

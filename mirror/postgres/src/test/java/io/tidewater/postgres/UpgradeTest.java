@@ -26,7 +26,6 @@ import io.tidewater.table.schema.Description;
 import io.tidewater.table.schema.SourceCursor;
 import io.tidewater.table.schema.TableSchema;
 import io.tidewater.testkit.Eventually;
-import io.tidewater.testkit.KnownBug;
 import io.tidewater.testkit.Slow;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -96,13 +95,6 @@ class UpgradeTest extends OnEachVersion {
     void theNoticesOfPlainDdlHaveNoFieldThatTheFifthReleaseLacks() throws IOException {
         assertThat(noticesOf("CREATE TABLE later (id int PRIMARY KEY)", "ALTER TABLE t ADD n int"))
                 .contains("\"described\"", "\"rewritten\"")
-                .doesNotContain(NEWER_FIELDS);
-    }
-
-    @Test
-    @KnownBug(value = "A capture node of 0.5.0 cannot read the notices of some DDL", failsWith = "not to contain")
-    void noNoticeHasAFieldThatTheFifthReleaseLacks() throws IOException {
-        assertThat(noticesOf("ALTER TABLE t SET UNLOGGED", "ALTER TABLE t SET LOGGED", "GRANT SELECT ON m TO PUBLIC"))
                 .doesNotContain(NEWER_FIELDS);
     }
 

@@ -47,8 +47,7 @@ final class LeaderDuties implements CommitLog {
             Bounds bounds,
             HistoryCheck history,
             LogReader.RaftLog log,
-            BucketWatch watch,
-            Upgrade upgrade) {}
+            BucketWatch watch) {}
 
     private final Shared shared;
     private final Leadership leadership;

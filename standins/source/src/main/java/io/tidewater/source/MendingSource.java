@@ -42,7 +42,6 @@ import org.slf4j.LoggerFactory;
  * The leader's log as capture reads it, with a {@link NewCopy} of whatever the bucket has lost. A table that has lost a file is
  * copied once the log has been passed on up to the copy's view. A bucket that the log cannot continue is closed, and then gets
  * all tables. Each of those steps is one commit, after which capture resumes, so a crash only repeats one.
- * None is taken until the {@link Upgrade} is complete.
  */
 final class MendingSource implements ChangeSource, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(MendingSource.class);
@@ -56,7 +55,6 @@ final class MendingSource implements ChangeSource, AutoCloseable {
     private final Supplier<OptionalLong> emptyCommit;
 
     private boolean continues;
-    private boolean mayMend;
     private @Nullable NewCopy copy;
     private volatile Optional<String> problem = Optional.empty();
     private boolean closed;
@@ -75,27 +73,18 @@ final class MendingSource implements ChangeSource, AutoCloseable {
 
     /** What is being copied, and why. Any thread may ask. */
     Optional<String> problem() {
-        List<String> awaited = shared.upgrade().awaited();
-        return !awaited.isEmpty()
-                        && (problem.isPresent()
-                                || shared.watch().doubtsLogs()
-                                || !lostIn(replica.state().catalog()).isEmpty())
-                ? Optional.of(
-                        "The source copies again what the store has lost once all its nodes are known to run release 0.5.1 or later. Start or upgrade %s."
-                                .formatted(String.join(" and ", awaited)))
-                : problem;
+        return problem;
     }
 
     @Override
     public void resume(Optional<SourceCursor> published) {
         setCopy(null);
-        mayMend = shared.upgrade().isComplete();
         continues = log.tryResume(published);
         problem = continues
                 ? Optional.empty()
                 : Optional.of(
                         "Copying every table again: the store has gone back, as after a restore, or has lost part of a log.");
-        if (mayMend && (!continues || shared.watch().doubtsLogs())) {
+        if (!continues || shared.watch().doubtsLogs()) {
             if (new LogFit(environment, shared.store(), mirror).mend((misfit, _) -> foundation(misfit))) {
                 throw new ResumeRequest("the metalog has been begun again");
             }
@@ -118,9 +107,6 @@ final class MendingSource implements ChangeSource, AutoCloseable {
 
     @Override
     public boolean read(ChangeSink sink, Duration patience) {
-        if (!mayMend) {
-            return readWithoutMending(sink, patience);
-        }
         if (shared.watch().doubtsLogs()) {
             throw new ResumeRequest("the logs in the store may not fit each other");
         }
@@ -137,18 +123,6 @@ final class MendingSource implements ChangeSource, AutoCloseable {
             sink.drain();
             throw new ResumeRequest("the new copy is published");
         }
-        return false;
-    }
-
-    private boolean readWithoutMending(ChangeSink sink, Duration patience) {
-        boolean isComplete = shared.upgrade().isComplete();
-        if (continues) {
-            mayMend = isComplete;
-            return log.read(sink, patience);
-        } else if (isComplete) {
-            throw new ResumeRequest("every source node has been upgraded, so the bucket can be mended");
-        }
-        environment.sleep(patience);
         return false;
     }
 

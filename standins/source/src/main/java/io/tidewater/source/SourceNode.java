@@ -80,7 +80,7 @@ public final class SourceNode implements Node {
                         Math.clamp(directory.toFile().getUsableSpace() / 2, DISK_RESERVE, LARGEST_AUTOMATIC_BACKLOG));
         bounds = new Bounds(maxBacklog, context.get(Settings.SOURCE_MAX_PENDING_ROWS));
         shared = new LeaderDuties.Shared(
-                context, store, bounds, history, this::readLog, new BucketWatch(context, store), new Upgrade(context));
+                context, store, bounds, history, this::readLog, new BucketWatch(context, store));
         machine = new SourceMachine(
                 directory.resolve("rows"),
                 rows -> new RowStore(rows, context.get(Settings.SOURCE_STORAGE).equals("dense"), baseRows),
@@ -121,7 +121,6 @@ public final class SourceNode implements Node {
     }
 
     private void register(Metrics metrics) {
-        shared.upgrade().register(metrics);
         metrics.watch("source_history_checked", () -> history.matched() ? 1 : 0);
         metrics.watch("source_lock_waits_total", this::transactionManager, TransactionManager::lockWaits);
         metrics.watch("source_early_commits_total", this::transactionManager, TransactionManager::earlyCommits);
@@ -158,7 +157,6 @@ public final class SourceNode implements Node {
     }
 
     private void observe() {
-        shared.upgrade().tick();
         bounds.setDiskFull(context.self().dataDir().toFile().getUsableSpace() < diskReserve());
         status().filter(status -> status.problems().isEmpty())
                 .ifPresent(status -> history.joinedAt(status.appliedIndex()));

@@ -2,12 +2,8 @@ package io.tidewater.source;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.sun.net.httpserver.HttpServer;
-import io.tidewater.base.AdminClient;
 import io.tidewater.base.Environment;
 import io.tidewater.base.Gauges;
-import io.tidewater.base.Json;
-import io.tidewater.base.NodeReport;
 import io.tidewater.base.NodeSpec;
 import io.tidewater.table.access.Grants;
 import io.tidewater.table.schema.Attributes;
@@ -16,13 +12,9 @@ import io.tidewater.table.schema.TableSchema;
 import io.tidewater.table.state.LostTables;
 import io.tidewater.testkit.Eventually;
 import java.io.IOException;
-import java.net.HttpURLConnection;
-import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -34,7 +26,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** The source copies again what its bucket has lost, under writes, and though it crashes half-way. */
 class MendingTest {
@@ -67,81 +58,6 @@ class MendingTest {
             assertThat(ids(source)).containsEntry("other", other);
             assertThat(Captured.tables(source).values()).map(Grants::firstId).containsExactlyInAnyOrder(1, 2);
         }
-    }
-
-    /** Release 0.5.0 cannot lead after a copy. Here a node that is stopped answers as one of that release does. */
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void nothingIsCopiedUntilEveryNodeIsUpgraded(boolean emptied) throws Exception {
-        try (TestSource source = new TestSource(directory, 3, Map.of())) {
-            fill(source);
-            int id = ids(source).get("t");
-            NodeSpec old = source.nodes().getLast();
-            if (emptied) {
-                Eventually.until("the log is let go", () -> source.gauge(Gauges.SOURCE_BACKLOG_BYTES) == 0);
-                source.nodes().forEach(source::stop);
-                source.lose(_ -> true);
-                source.nodes().forEach(source::start);
-                source.awaitLeader();
-            }
-            source.stop(old);
-            List<HttpServer> ports = new ArrayList<>();
-            try {
-                for (NodeSpec node : source.nodes()) {
-                    ports.add(serveReports(source, node));
-                }
-                if (!emptied) {
-                    lose(source);
-                }
-                Eventually.until(
-                        "the leader waits",
-                        () -> source.leader().stream()
-                                .anyMatch(node -> source.report(node)
-                                        .problems()
-                                        .toString()
-                                        .contains("upgrade source-3.")));
-                if (emptied) {
-                    assertThat(Captured.isClosed(source)).isFalse();
-                    assertThat(ids(source)).isEmpty();
-                } else {
-                    try (Sql sql = source.connect()) {
-                        sql.run("INSERT INTO other VALUES (2)");
-                    }
-                    source.awaitCaptured();
-                    assertThat(ids(source)).containsEntry("t", id);
-                }
-
-                source.start(old);
-                Eventually.until("t has a new id", () -> ids(source).getOrDefault("t", id) != id);
-                Captured.assertEqualsSource(source);
-                Eventually.until("the node knows", () -> knowsAllUpgraded(source, old));
-            } finally {
-                ports.forEach(port -> port.stop(0));
-            }
-            source.stop(old);
-            source.start(old);
-            assertThat(knowsAllUpgraded(source, old)).as("with nobody to ask").isTrue();
-        }
-    }
-
-    private static boolean knowsAllUpgraded(TestSource source, NodeSpec node) {
-        return source.report(node).gauge(Upgrade.GAUGE).orElse(0) == 1;
-    }
-
-    private static HttpServer serveReports(TestSource source, NodeSpec node) throws IOException {
-        HttpServer server = HttpServer.create(new InetSocketAddress(node.host(), node.adminPort()), 0);
-        server.createContext(AdminClient.REPORT_PATH, exchange -> {
-            try (exchange) {
-                byte[] report = Json.bytes(
-                        source.running().contains(node) ? source.report(node) : new NodeReport(true, false, List.of()));
-                exchange.getResponseHeaders()
-                        .add(AdminClient.CLUSTER_HEADER, source.config.id().toString());
-                exchange.sendResponseHeaders(HttpURLConnection.HTTP_OK, report.length);
-                exchange.getResponseBody().write(report);
-            }
-        });
-        server.start();
-        return server;
     }
 
     enum Loss {

@@ -67,10 +67,7 @@ public record Membership(
         return plus(settled, outgoing);
     }
 
-    /**
-     * How many voters may have missed a read. It is stored so that 0.4.0, which takes every settled member to know every
-     * read, cannot parse a membership in which that is false.
-     */
+    /** How many voters may have missed a read. */
     @JsonProperty
     @JsonInclude(Include.NON_DEFAULT)
     int spare() {

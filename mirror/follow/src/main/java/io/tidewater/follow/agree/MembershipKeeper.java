@@ -81,7 +81,6 @@ public final class MembershipKeeper {
     private final Environment environment;
     private final boolean wantsSeat;
     private final BooleanSupplier mayBeReplaced;
-    private final BooleanSupplier mayHaveSpares;
     private volatile long refusedUntilNanos;
     private volatile boolean hasSettled;
     private volatile boolean foundSeatsFull;
@@ -99,7 +98,6 @@ public final class MembershipKeeper {
     /**
      * @param readHeads raises the marks to the heads of the logs in the store
      * @param mayBeReplaced whether there are other nodes that could take over from this one
-     * @param mayHaveSpares whether every node that can serve knows memberships of more than three
      */
     public MembershipKeeper(
             Agreement agreement,
@@ -107,7 +105,6 @@ public final class MembershipKeeper {
             Runnable readHeads,
             boolean wantsSeat,
             BooleanSupplier mayBeReplaced,
-            BooleanSupplier mayHaveSpares,
             Environment environment) {
         this.agreement = agreement;
         self = agreement.self();
@@ -115,7 +112,6 @@ public final class MembershipKeeper {
         this.readHeads = readHeads;
         this.wantsSeat = wantsSeat;
         this.mayBeReplaced = mayBeReplaced;
-        this.mayHaveSpares = mayHaveSpares;
         this.environment = environment;
         refusedUntilNanos = environment.nanoTime();
         seatsFullNanos = environment.nanoTime() - SEAT_KEPT.toNanos();
@@ -357,7 +353,7 @@ public final class MembershipKeeper {
         if (now.has(self)) {
             return Optional.of(settle(now));
         }
-        if (now.members().size() >= (mayHaveSpares.getAsBoolean() ? Membership.SEATS : Membership.QUORUM)) {
+        if (now.members().size() >= Membership.SEATS) {
             pauseBeforeJoining = Duration.ZERO;
             seatsFullNanos = time;
             foundSeatsFull = true;

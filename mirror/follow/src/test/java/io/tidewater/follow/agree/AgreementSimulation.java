@@ -185,7 +185,7 @@ final class AgreementSimulation {
             var log = new MembershipLog(ownStore, this);
             agreement = new Agreement(self, List.of(tail), this::call, log, this);
             keeper = new MembershipKeeper(
-                    agreement, log, () -> order.readHead(tail), random.nextInt(12) > 0, () -> true, () -> true, this);
+                    agreement, log, () -> order.readHead(tail), random.nextInt(12) > 0, () -> true, this);
             repeat(PULSE, keeper::pulse);
             repeat(PULSE, this::keep);
             repeat(2 * PULSE, this::read);

@@ -36,7 +36,6 @@ class AgreementTest {
     private long head;
     private int calls;
     private boolean hasPeers;
-    private boolean mayHaveSpares = true;
     private boolean storeIsAway;
     private Runnable afterCreate = () -> {};
 
@@ -49,8 +48,7 @@ class AgreementTest {
             var self = new Member(name, environment.newId(), name, 0, List.of(claim));
             var log = new MembershipLog(watched(), environment);
             agreement = new Agreement(self, List.of(tail), AgreementTest.this::call, log, environment);
-            keeper = new MembershipKeeper(
-                    agreement, log, () -> learn(head), wantsSeat, () -> hasPeers, () -> mayHaveSpares, environment);
+            keeper = new MembershipKeeper(agreement, log, () -> learn(head), wantsSeat, () -> hasPeers, environment);
             reachable.put(name, this);
         }
 
@@ -132,18 +130,6 @@ class AgreementTest {
         successor.run(100);
 
         assertThat(successor.floor()).isEqualTo(4);
-    }
-
-    @Test
-    void aFourthNodeIsAClientWhileAnEarlierReleaseCanServe() {
-        mayHaveSpares = false;
-        List<Node> nodes = List.of(settled("a"), settled("b"), settled("c"), settled("d"));
-        nodes.getLast().learn(3);
-
-        assertThat(nodes.getLast().floor()).isEqualTo(3);
-        assertThat(nodes.getLast().keeper.isClient()).isTrue();
-        assertThat(nodes.getLast().keeper.isReady()).isTrue();
-        assertThat(nodes).allMatch(node -> node.tail.mark() == 3);
     }
 
     @Test

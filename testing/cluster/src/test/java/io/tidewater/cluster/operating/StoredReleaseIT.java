@@ -31,7 +31,7 @@ class StoredReleaseIT {
     private static final String ITEMS = "SELECT * FROM items ORDER BY shipment, line";
 
     @ParameterizedTest
-    @ValueSource(strings = {"0.1.0", "0.2.0", "0.3.0", "0.4.0"})
+    @ValueSource(strings = {"0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.5.1"})
     void opensWholeAndGoesOn(String release, @TempDir Path dir, @TempDir Path scratch) throws SQLException {
         Path archive = TestCluster.ROOT.resolve("testing/cluster/src/test/releases", release + ".tar.gz");
         TestCluster.execute(new ProcessBuilder("tar", "-C", dir.toString(), "-xzf", archive.toString()))
