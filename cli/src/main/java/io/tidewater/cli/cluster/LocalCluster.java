@@ -142,7 +142,10 @@ public final class LocalCluster {
         unit.refuse("stop", names, configFile());
     }
 
-    /** Starts this machine's nodes that are down, and returns when all nodes serve. */
+    /**
+     * Starts this machine's nodes that are down, and returns when they serve. It asks no others, since a hundred machines that all
+     * asked each other would keep small nodes from starting. A machine without nodes waits for all.
+     */
     public void up() {
         requireMayStart();
         Set<String> running = processes.running().keySet();
@@ -155,30 +158,42 @@ public final class LocalCluster {
         down.forEach(Ports::requireFree);
         Map<NodeSpec, Process> launched = new LinkedHashMap<>();
         down.forEach(node -> launched.put(node, processes.launch(config, node, false)));
-        var _ = awaitServing(launched);
+        var _ = awaitServing(awaitedByUp(), launched);
+    }
+
+    public List<NodeSpec> awaitedByUp() {
+        List<NodeSpec> here =
+                config.nodes().stream().filter(Ports::isOnThisMachine).toList();
+        return here.isEmpty() ? config.nodes() : here;
     }
 
     /** Starts the store's nodes, which must all be down, and returns when they serve. */
     void upStore() {
-        config.nodes(Role.STORE).stream()
-                .collect(Collectors.toMap(NodeSpec::name, node -> launch(node.name())))
-                .forEach(this::awaitStart);
+        List<NodeSpec> stores = config.nodes(Role.STORE);
+        var _ = awaitServing(
+                stores, stores.stream().collect(Collectors.toMap(node -> node, node -> launch(node.name()))));
     }
 
     /** A status in which every node serves. */
-    ClusterStatus awaitServing() {
-        return awaitServing(Map.of());
+    @CanIgnoreReturnValue
+    public ClusterStatus awaitServing() {
+        return awaitServing(config.nodes(), Map.of());
     }
 
-    private ClusterStatus awaitServing(Map<NodeSpec, Process> launched) {
+    private ClusterStatus awaitServing(List<NodeSpec> nodes, Map<NodeSpec, Process> launched) {
+        boolean isWhole = nodes.size() == config.nodes().size();
         var progress = new UpProgress(Instant.now());
         var standstill = new Standstill(Instant.now());
         while (true) {
-            ClusterStatus status = ClusterStatus.of(ClusterStatus.collect(config).nodes().stream()
-                    .map(node -> withProcess(
-                            node, launched.containsKey(config.node(node.name())) ? NodeStatus.STARTING : SILENT))
-                    .toList());
-            if (allServe(status)) {
+            ClusterStatus status = ClusterStatus.of(new AdminClient(config)
+                    .ask(nodes).stream()
+                            .map(node -> withProcess(
+                                    node,
+                                    launched.containsKey(config.node(node.name())) ? NodeStatus.STARTING : SILENT))
+                            .toList());
+            // A leader may be on another machine.
+            if (status.nodes().stream().allMatch(NodeStatus::serving)
+                    && (!isWhole || status.leaderless().isEmpty())) {
                 return status;
             }
             launched.forEach(this::requireAlive);
@@ -306,11 +321,6 @@ public final class LocalCluster {
                 throw new UserError(problem);
             }
         }
-    }
-
-    private static boolean allServe(ClusterStatus status) {
-        return status.nodes().stream().allMatch(NodeStatus::serving)
-                && status.leaderless().isEmpty();
     }
 
     private static Path canonical(Path dir) {

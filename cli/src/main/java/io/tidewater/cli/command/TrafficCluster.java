@@ -53,6 +53,7 @@ final class TrafficCluster {
         }
         System.out.printf("Starting %d nodes in %s.%n", cluster.config().nodes().size(), cluster.dir());
         cluster.up();
+        cluster.awaitServing();
         return cluster;
     }
 

@@ -13,7 +13,8 @@ import picocli.CommandLine.Option;
 
 @Command(
         name = "up",
-        description = "Starts every node that is down, each as its own process, and returns when all serve.",
+        description =
+                "Starts this machine's nodes that are down, each as its own process, and returns when they serve.",
         footer = {
             "%nExamples:",
             "  tidewater up --source-nodes 1 --store-latency none --set apply.interval=2s",
@@ -64,7 +65,12 @@ public final class UpCommand implements Runnable {
         } else {
             cluster.up();
         }
-        System.out.printf("All %d nodes serve.%n%s", cluster.config().nodes().size(), howToConnect(cluster));
+        int serving = cluster.awaitedByUp().size();
+        System.out.println(
+                serving == cluster.config().nodes().size()
+                        ? "All %d nodes serve.".formatted(serving)
+                        : "This machine's nodes serve. `tidewater status` shows the others.");
+        System.out.print(howToConnect(cluster));
     }
 
     private static void showHowToDeploy(LocalCluster cluster) {

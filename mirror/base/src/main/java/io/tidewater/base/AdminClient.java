@@ -44,9 +44,14 @@ public final class AdminClient {
     }
 
     public ClusterStatus status() {
+        return ClusterStatus.of(ask(config.nodes()));
+    }
+
+    /** All at once. */
+    public List<NodeStatus> ask(List<NodeSpec> nodes) {
         List<CompletableFuture<NodeStatus>> replies =
-                config.nodes().stream().map(this::ask).toList();
-        return ClusterStatus.of(replies.stream().map(CompletableFuture::join).toList());
+                nodes.stream().map(this::ask).toList();
+        return replies.stream().map(CompletableFuture::join).toList();
     }
 
     public CompletableFuture<NodeStatus> ask(NodeSpec node) {
