@@ -1,5 +1,6 @@
 package io.tidewater.engine.admission;
 
+import io.tidewater.base.Delay;
 import io.tidewater.base.Environment;
 import io.tidewater.base.MemoryAccount;
 import io.tidewater.engine.Failures;
@@ -13,6 +14,7 @@ import java.util.Locale;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -80,6 +82,7 @@ public final class RunningQuery implements Cancellation {
     /** A run that holds a lookup's place for longer, without giving way, loses it. */
     private static final long LONGEST_LOOKUP_NANOS = Duration.ofMillis(20).toNanos();
 
+    private static final int DELAYS = Delay.values().length;
     private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
     private final Tenant tenant;
@@ -90,6 +93,7 @@ public final class RunningQuery implements Cancellation {
     private volatile Stage stage = Stage.READING;
     private volatile boolean trialOver;
     private final HelperTime helpers = new HelperTime();
+    private final AtomicLongArray waited = new AtomicLongArray(DELAYS);
     private volatile @Nullable Halt halt;
     private volatile long enteredNanos;
     private volatile LongSupplier timeElsewhere = () -> 0;
@@ -245,7 +249,7 @@ public final class RunningQuery implements Cancellation {
     public <T> T whileForwarded(Supplier<T> wait) {
         stage = Stage.FORWARDED;
         try {
-            return wait.get();
+            return waiting(Delay.OWNER, wait);
         } finally {
             stage = Stage.READING;
         }
@@ -258,11 +262,34 @@ public final class RunningQuery implements Cancellation {
         provedSmall = small;
     }
 
+    /** Of the delays that it times itself: for admission, an owner and the store. Waits on several threads add up. */
+    public long nanosWaited(Delay delay) {
+        return waited.get(delay.ordinal());
+    }
+
+    private <T> T waiting(Delay delay, Supplier<T> wait) {
+        long start = System.nanoTime();
+        try {
+            return wait.get();
+        } finally {
+            noteWait(delay, start);
+        }
+    }
+
+    private void noteWait(Delay delay, long startNanos) {
+        waited.addAndGet(delay.ordinal(), System.nanoTime() - startNanos);
+    }
+
     private void awaitPlace(int rank, Consumer<Cancellation> wait) {
-        if (traffic != Traffic.COSTLY) {
-            Objects.requireNonNull(pools).await(tenant, traffic, rank, refusal -> wait.accept(and(refusal)));
-        } else {
-            wait.accept(this);
+        long start = System.nanoTime();
+        try {
+            if (traffic != Traffic.COSTLY) {
+                Objects.requireNonNull(pools).await(tenant, traffic, rank, refusal -> wait.accept(and(refusal)));
+            } else {
+                wait.accept(this);
+            }
+        } finally {
+            noteWait(Delay.ADMISSION, start);
         }
     }
 
@@ -356,9 +383,11 @@ public final class RunningQuery implements Cancellation {
     public void waitFor(Runnable wait) {
         Stage before = stage;
         Gate left = stepAside(before);
+        long start = System.nanoTime();
         try {
             wait.run();
         } finally {
+            noteWait(Delay.STORE, start);
             if (left != null) {
                 stepBack(left, before);
             }
@@ -409,9 +438,11 @@ public final class RunningQuery implements Cancellation {
     /** Holds a place at a gate that is no stage's while it does a task. */
     <T> T behind(Gate gate, Supplier<T> task) {
         stage = Stage.QUEUED;
+        long start = System.nanoTime();
         try {
             gate.enter(tenant, and(this::noteSlow));
         } finally {
+            noteWait(Delay.ADMISSION, start);
             stage = Stage.READING;
         }
         try {
@@ -425,7 +456,7 @@ public final class RunningQuery implements Cancellation {
     <T> T whileSpread(Supplier<T> parts) {
         stage = Stage.SPREAD;
         try {
-            return elsewhere(parts);
+            return waiting(Delay.OWNER, () -> elsewhere(parts));
         } finally {
             stage = Stage.READING;
         }

@@ -96,7 +96,7 @@ public final class QueryBackend implements Backend, AutoCloseable {
                 translations,
                 new Activity(context, peers),
                 new Workload(context.environment()),
-                new QueryMeters(context.metrics()));
+                new QueryMeters(context.environment(), context.metrics()));
         context.metrics().watch("connections", shared.activity().sessions()::count);
     }
 

@@ -2,11 +2,16 @@ package io.tidewater.query.session;
 
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Timer;
+import io.tidewater.base.Environment;
 import io.tidewater.base.Metrics;
 
 /** A node's counts of queries, and their times to the first row. */
-public record QueryMeters(Counter answered, Counter failed, Timer firstRow) {
-    public QueryMeters(Metrics metrics) {
-        this(metrics.counter("queries"), metrics.counter("queries_failed"), metrics.timer("query"));
+public record QueryMeters(Counter answered, Counter failed, Timer firstRow, SlowestQueries slowest) {
+    public QueryMeters(Environment environment, Metrics metrics) {
+        this(
+                metrics.counter("queries"),
+                metrics.counter("queries_failed"),
+                metrics.timer("query"),
+                new SlowestQueries(environment, metrics));
     }
 }

@@ -16,6 +16,7 @@ import io.tidewater.engine.QueryEngine;
 import io.tidewater.engine.Tenant;
 import io.tidewater.engine.admission.RecentQueries;
 import io.tidewater.engine.admission.RunningQuery;
+import io.tidewater.engine.admission.Traffic;
 import io.tidewater.engine.result.Answer;
 import io.tidewater.engine.result.AnswerRows;
 import io.tidewater.follow.Database;
@@ -430,11 +431,13 @@ public final class QueryRunner implements AutoCloseable {
             plan.noteRun(environment.nanoTime() - workNanos);
             return result;
         });
+        SlowestQueries.Watch watch = shared.meters().slowest().begin();
+        Function<@Nullable Snapshot, T> timed = snapshot -> watch.positioned(() -> work.apply(snapshot));
         long workedBefore = running.workNanos();
         try {
             admitArrays(parameters);
-            T result = query.readsOnlyNodeState() ? withoutRead(query, work, discard) : asRead(query, work, discard);
-            record.worked(running.workNanos() - workedBefore);
+            T result = query.readsOnlyNodeState() ? withoutRead(query, timed, discard) : asRead(query, timed, discard);
+            noteWork(record, watch, running, workedBefore);
             if (!expected.translation().scans().isEmpty()) {
                 recent.add(running);
             }
@@ -445,12 +448,21 @@ public final class QueryRunner implements AutoCloseable {
             shared.meters().failed().increment();
             activity.finished();
             RuntimeException failure = e instanceof ReadException unreadable ? Failures.of(unreadable) : e;
-            record.worked(running.workNanos() - workedBefore);
+            noteWork(record, watch, running, workedBefore);
             record.failed(failure);
             record.end(0);
             throw failure;
         } finally {
             recent.noteBusy(startNanos, environment.nanoTime());
+        }
+    }
+
+    private static void noteWork(
+            StatementRun record, SlowestQueries.Watch watch, RunningQuery running, long workedBefore) {
+        long worked = running.workNanos() - workedBefore;
+        record.worked(worked);
+        if (running.traffic() != Traffic.COSTLY) {
+            watch.end(running, worked);
         }
     }
 

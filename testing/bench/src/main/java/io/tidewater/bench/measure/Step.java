@@ -1,21 +1,29 @@
 package io.tidewater.bench.measure;
 
+import io.tidewater.base.Delay;
 import io.tidewater.base.Gauges;
 import io.tidewater.base.Role;
 import io.tidewater.bench.measure.Timeline.Sample;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.ToDoubleFunction;
+import java.util.stream.Stream;
 
 /**
  * Where the nodes' time went in one phase of the traffic.
  *
  * @param queryCpuMs all that the query nodes used, for each query that they answered
- * @param slowestWaitedPercent of the time of the slowest 1% of queries, by what they waited for
+ * @param slowestWaitedPercent of the time of the slowest 1% of dashboard queries in the nodes, by what they waited for
  */
 public record Step(String name, double queryCpuMs, Map<String, Long> slowestWaitedPercent, Map<Role, Usage> usage) {
     public static Step of(String name, List<Sample> window) {
+        ToDoubleFunction<Delay> seconds = delay -> Timeline.growth(window, delay.gauge(), Role.QUERY);
+        double all = Stream.of(Delay.values()).mapToDouble(seconds).sum();
         Map<String, Long> waited = new LinkedHashMap<>();
+        for (Delay delay : Delay.values()) {
+            waited.put(delay.toString(), all == 0 ? 0 : Math.round(100 * seconds.applyAsDouble(delay) / all));
+        }
         double answered = Timeline.growth(window, Gauges.QUERIES, Role.QUERY);
         return new Step(
                 name,

@@ -1,0 +1,48 @@
+package io.tidewater.query.session;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+
+import io.tidewater.base.Delay;
+import io.tidewater.base.Metrics;
+import io.tidewater.engine.admission.RunningQuery;
+import io.tidewater.scan.Cancellation;
+import io.tidewater.testkit.SeededEnvironment;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+
+class SlowestQueriesTest {
+    private final SeededEnvironment clock = new SeededEnvironment(1);
+    private final Metrics metrics = new Metrics(clock);
+    private final SlowestQueries slowest = new SlowestQueries(clock, metrics);
+
+    @Test
+    void onlyTheSlowestCountAndTheirTimeIsCountedOnce() {
+        for (int query = 0; query < 1000; query++) {
+            if (query % 50 == 0) {
+                run(Duration.ofMillis(30), Duration.ofMillis(10));
+            } else {
+                run(Duration.ZERO, Duration.ofMillis(1));
+            }
+        }
+        double position = seconds(Delay.POSITION);
+        assertThat(position).isPositive();
+        assertThat(seconds(Delay.COMPUTING)).isCloseTo(position / 3, within(1e-6));
+        assertThat(seconds(Delay.CORE_DISK_OR_LOCK) + seconds(Delay.PAUSE)).isZero();
+    }
+
+    private void run(Duration forPosition, Duration computing) {
+        SlowestQueries.Watch watch = slowest.begin();
+        clock.sleep(forPosition);
+        var _ = watch.positioned(() -> {
+            clock.sleep(computing);
+            return true;
+        });
+        // Helper threads make the work longer than the time that it took.
+        watch.end(new RunningQuery("viewer", Cancellation.NONE), 4 * computing.toNanos());
+    }
+
+    private double seconds(Delay delay) {
+        return metrics.gauges().get(delay.gauge()).doubleValue();
+    }
+}
