@@ -27,6 +27,7 @@ public record ClusterConfig(UUID id, List<NodeSpec> nodes, Map<String, String> s
         settings = Map.copyOf(settings);
         secrets = Map.copyOf(secrets);
         settings.forEach((name, text) -> settingNamed(name).parse(text));
+        SettingConflicts.refuse(settings);
     }
 
     /** A new cluster, with an identity and secrets of its own. */

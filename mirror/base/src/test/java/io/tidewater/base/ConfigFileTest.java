@@ -82,6 +82,9 @@ class ConfigFileTest {
             'tables.retention = 1m # short' | a comment on a line of its own
             tables.retention = "1m"       | without quotes
             tables.retention = 0s         | more than zero
+            tables.retention = 400d       | tables.retention = 400d would keep deleted rows past tables.purge_within = 30d
+            tables.purge_within = 30m     | tables.retention = 15m would keep deleted rows
+            tables.purge_within = 7d      | changes.retention = 7d would keep deleted rows
             source.max_backlog = 99999999999TB | is not a size
             tables.retention              | expected 'key = value'
             node.x = cache host:1 dir     | the role of x is 'cache'
@@ -93,5 +96,26 @@ class ConfigFileTest {
         assertThatThrownBy(() -> ConfigFile.read(file))
                 .isInstanceOf(UserError.class)
                 .hasMessageContaining(cause);
+    }
+
+    @Test
+    void aLongFeedConflictsOnlyWithAStatedTimeToPurge() {
+        ClusterConfig longFeed = ClusterConfig.generate(List.of(), Map.of("changes.retention", "90d"));
+
+        assertThat(longFeed.withSettings(Map.of("tables.purge_within", "120d")).get(Settings.TABLES_PURGE_WITHIN))
+                .hasDays(120);
+        assertThatThrownBy(() -> longFeed.withSettings(Map.of("tables.purge_within", "119d")))
+                .hasMessageContainingAll("changes.retention", "tables.purge_within");
+        assertThatThrownBy(() -> longFeed.withSettings(Map.of("apply.interval", "11d")))
+                .hasMessageContainingAll("apply.interval", "tables.purge_within");
+    }
+
+    @Test
+    void theCachesMustFitTheHeap() {
+        ClusterConfig fitting =
+                ClusterConfig.generate(List.of(), Map.of("query.heap", "2GB", "query.memory_cache", "1GB"));
+
+        assertThatThrownBy(() -> fitting.withSettings(Map.of("query.maintained_memory", "1GB")))
+                .hasMessageContainingAll("query.heap = 2GB", "query.maintained_memory = 1GB");
     }
 }
