@@ -25,6 +25,7 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 @Slow
@@ -134,6 +135,31 @@ class StoreRecoveryTest {
             assertThat(store.blobs(0)).isEmpty();
             assertThat(admin.summary().load("store-5")).isEmpty();
             assertHolds(client, 50);
+        }
+    }
+
+    @Test
+    @Timeout(90)
+    void aNodeIsDrainedThoughAnotherIsFull() throws IOException {
+        try (var store = new TestStore(directory, 5, Map.of("store.voters", "store-1,store-2,store-3"));
+                var client = store.client();
+                var admin = new StoreAdmin(store.config)) {
+            store.start(0, 1, 2, 3, 4);
+            put(client, 0, 30);
+            store.awaitCopies(30);
+            store.stop(3);
+            var full = store.config.withSettings(Map.of("store.disk_reserve", "1000000GB"));
+            store.running.put(3, StoreNode.start(new NodeContext(full, store.spec(3), false, Environment.SYSTEM)));
+            store.start();
+
+            admin.drain("store-5", _ -> {});
+
+            assertThat(IntStream.range(0, 4)
+                            .map(node -> store.blobs(node).size())
+                            .sum())
+                    .isGreaterThanOrEqualTo(3 * 30);
+            store.stop(4);
+            assertHolds(client, 30);
         }
     }
 

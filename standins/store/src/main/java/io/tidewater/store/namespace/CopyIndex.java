@@ -16,10 +16,11 @@ import org.jspecify.annotations.Nullable;
 final class CopyIndex {
     private Membership membership;
     private Set<String> present = Set.of();
+    private Set<String> draining = Set.of();
     private final Map<BlobId, Placement> placements = new HashMap<>();
     private final Map<String, NavigableSet<BlobId>> holdings = new HashMap<>();
     private final Map<String, NavigableSet<BlobId>> moves = new HashMap<>();
-    /** Those that can be read, but have too few copies on nodes that are up. */
+    /** Those that can be read, but have too few copies on nodes that are up and not draining. */
     private final NavigableSet<BlobId> lacking = new TreeSet<>();
 
     private long bytes;
@@ -35,6 +36,10 @@ final class CopyIndex {
         membership = changed;
         present = changed.members().stream()
                 .filter(member -> member.state() != Member.State.ABSENT)
+                .map(Member::name)
+                .collect(Collectors.toSet());
+        draining = changed.members().stream()
+                .filter(member -> member.state() == Member.State.DRAINING)
                 .map(Member::name)
                 .collect(Collectors.toSet());
         unreadable = 0;
@@ -87,7 +92,10 @@ final class CopyIndex {
 
     private void noteIfLacking(StoredObject object) {
         long copies = object.holders().stream().filter(present::contains).count();
-        if (copies > 0 && copies < Math.min(Membership.COPIES, present.size())) {
+        long staying = object.holders().stream()
+                .filter(node -> !draining.contains(node) && present.contains(node))
+                .count();
+        if (copies > 0 && staying < Math.min(Membership.COPIES, present.size() - draining.size())) {
             lacking.add(object.blob());
         }
     }

@@ -59,6 +59,22 @@ final class Namespace {
         return copies.summary();
     }
 
+    List<Placement> holdings(String node, int limit) {
+        return copies.holdings(node, BlobId.FIRST, limit).placements();
+    }
+
+    Optional<Placement> placement(BlobId blob) {
+        return Optional.ofNullable(copies.get(blob));
+    }
+
+    long copiesToDrain() {
+        return membership.members().stream()
+                .filter(member -> member.state() == State.DRAINING)
+                .mapToLong(member ->
+                        copies.holdings(member.name(), BlobId.FIRST, 0).total())
+                .sum();
+    }
+
     List<Placement> shortOfCopies(int limit) {
         return copies.shortOfCopies(limit);
     }

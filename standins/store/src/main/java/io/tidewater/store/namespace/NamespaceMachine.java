@@ -27,6 +27,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Keeps the {@link Namespace} on a voter, and while it leads, does the chores that need a clock. */
 public final class NamespaceMachine implements StateMachine {
+    private static final Duration STUCK_AFTER = Duration.ofSeconds(3);
     private static final Duration GENERATION = Duration.ofMinutes(1);
     private static final String SNAPSHOT_FILE = "namespace-1.json.gz";
     private static final int BUFFER_BYTES = 64 << 10;
@@ -38,6 +39,8 @@ public final class NamespaceMachine implements StateMachine {
     private long index;
     private final Spares spares = new Spares();
     private long sparesPlannedAt = System.nanoTime();
+    private long leftToDrain;
+    private long drainedAt;
     private long generationStartedAt = System.nanoTime();
 
     @Override
@@ -156,8 +159,18 @@ public final class NamespaceMachine implements StateMachine {
         }
     }
 
+    /** Someone waits for a drain, so rounds follow each other quickly once it makes no progress. */
+    private boolean isDrainingStuck() {
+        long left = namespace.copiesToDrain();
+        if (left != leftToDrain) {
+            leftToDrain = left;
+            drainedAt = System.nanoTime();
+        }
+        return left > 0 && System.nanoTime() - Math.max(drainedAt, sparesPlannedAt) > STUCK_AFTER.toNanos();
+    }
+
     private synchronized void planSpares(Duration patience) {
-        if (System.nanoTime() - sparesPlannedAt > patience.toNanos() / 2) {
+        if (System.nanoTime() - sparesPlannedAt > patience.toNanos() / 2 || isDrainingStuck()) {
             spares.nextRound(namespace);
             sparesPlannedAt = System.nanoTime();
         }
