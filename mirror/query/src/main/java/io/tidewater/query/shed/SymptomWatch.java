@@ -6,6 +6,7 @@ import io.tidewater.base.Environment;
 import io.tidewater.follow.MirrorFollower;
 import java.lang.management.GarbageCollectorMXBean;
 import java.lang.management.ManagementFactory;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.EnumSet;
 import java.util.List;
@@ -31,6 +32,7 @@ final class SymptomWatch {
     private final OperatingSystemMXBean system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
     private final List<GarbageCollectorMXBean> collectors = ManagementFactory.getGarbageCollectorMXBeans();
     private final int cores = Runtime.getRuntime().availableProcessors();
+    private final OwnCores ownCores = new OwnCores(Path.of("/proc"));
     private final MirrorFollower mirror;
     private final DiskProbe disk;
     private final Environment environment;
@@ -66,7 +68,7 @@ final class SymptomWatch {
             seen.add(Symptom.PROCESSOR);
         }
         double ownLoad = (double) (system.getProcessCpuTime() - cpuBefore) / cores / (double) (now - begun);
-        return underLoad(seen, ownLoad, system.getCpuLoad());
+        return underLoad(seen, ownLoad, Math.max(system.getCpuLoad(), ownCores.load()));
     }
 
     /** Each load is the share of the cores that was in use. */
