@@ -10,6 +10,7 @@ import io.tidewater.follow.agree.Member;
 import io.tidewater.follow.agree.Membership;
 import io.tidewater.follow.agree.MembershipLog;
 import io.tidewater.follow.agree.PeerLinks;
+import io.tidewater.follow.agree.PeerTls;
 import io.tidewater.objects.S3ObjectStore;
 import java.util.List;
 import java.util.Map;
@@ -29,13 +30,14 @@ public final class ForgetQueryNodesCommand implements Runnable {
     @Override
     public void run() {
         ClusterConfig config = cluster.read();
-        var log = new MembershipLog(S3ObjectStore.open(config), Environment.SYSTEM);
+        S3ObjectStore store = S3ObjectStore.open(config);
+        var log = new MembershipLog(store, Environment.SYSTEM);
         Membership now = log.newest(Membership.NONE);
         if (now.isVacant()) {
             System.out.println("No query node orders reads, so there is none to forget.");
             return;
         }
-        try (var links = new PeerLinks(ClusterTls.forClient(config).context())) {
+        try (var links = new PeerLinks(new PeerTls(ClusterTls.forClient(config).context(), config, store))) {
             Map<Boolean, List<Member>> byRunning = now.voters().stream().collect(partitioningBy(links::mayBeRunning));
             if (now.mayLose(byRunning.getOrDefault(false, List.of()))) {
                 throw new UserError(

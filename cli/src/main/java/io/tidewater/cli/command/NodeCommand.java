@@ -3,11 +3,14 @@ package io.tidewater.cli.command;
 import io.tidewater.base.ClusterConfig;
 import io.tidewater.base.ConfigFile;
 import io.tidewater.base.Environment;
+import io.tidewater.base.Metrics;
 import io.tidewater.base.NodeContext;
 import io.tidewater.base.NodeSpec;
+import io.tidewater.base.UserError;
 import io.tidewater.cli.cluster.JavaOptions;
 import io.tidewater.cli.node.NodeHost;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -46,8 +49,22 @@ public final class NodeCommand implements Callable<Integer> {
         if (printJavaOptions) {
             JavaOptions.of(config, node).forEach(System.out::println);
         } else {
-            NodeHost.run(new NodeContext(config, node, acceptDataLoss, Environment.SYSTEM));
+            NodeHost.run(new NodeContext(
+                    config,
+                    node,
+                    acceptDataLoss,
+                    Environment.SYSTEM,
+                    new Metrics(Environment.SYSTEM),
+                    () -> listedNow(config)));
         }
         return 0;
+    }
+
+    private List<NodeSpec> listedNow(ClusterConfig atStart) {
+        try {
+            return ConfigFile.read(file).nodes();
+        } catch (UserError _) {
+            return atStart.nodes(); // Someone is editing the file, or has moved it.
+        }
     }
 }

@@ -6,10 +6,11 @@ import java.util.stream.IntStream;
 /** One process of a cluster. It owns {@link #PORTS} ports, from {@code port}, on which clients reach it. */
 public record NodeSpec(String name, Role role, String host, int port, Path dataDir) {
     public static final int PORTS = 4;
+    public static final int PEER_PORT_OFFSET = 1;
 
     /** Consensus among store nodes, or among source nodes; agreement among query nodes. */
     public int peerPort() {
-        return port + 1;
+        return port + PEER_PORT_OFFSET;
     }
 
     /** The other ports of the node that has this peer port. */

@@ -61,7 +61,7 @@ final class ReadOrderBenchmark {
             var context = new NodeContext(config, spec, false, ENVIRONMENT);
             followers.add(
                     arguments[0].equals("agreement")
-                            ? MirrorFollower.start(context, store, new PeerPort(context))
+                            ? MirrorFollower.start(context, store, new PeerPort(context, store))
                             : new MirrorFollower(ENVIRONMENT, store, written.id, FollowerOptions.of(context))
                                     .startThreads());
         }

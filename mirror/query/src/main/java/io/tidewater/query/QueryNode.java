@@ -9,10 +9,12 @@ import io.tidewater.base.Metrics;
 import io.tidewater.base.Node;
 import io.tidewater.base.NodeContext;
 import io.tidewater.base.NodeReport;
+import io.tidewater.base.NodeSpec;
 import io.tidewater.base.Secret;
 import io.tidewater.base.Settings;
 import io.tidewater.base.Threads;
 import io.tidewater.base.Tls;
+import io.tidewater.base.peer.PeerAddress;
 import io.tidewater.base.peer.Standing.Duty;
 import io.tidewater.engine.EngineLimits;
 import io.tidewater.engine.QueryEngine;
@@ -40,9 +42,12 @@ import io.tidewater.table.access.SourceAccess;
 import io.tidewater.table.state.MirrorState;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Follows the mirror in the store, and answers SQL about it over the PostgreSQL protocol. */
 public final class QueryNode implements Node {
@@ -71,7 +76,7 @@ public final class QueryNode implements Node {
     private QueryNode(NodeContext context, ObjectStore store) {
         config = context.config();
         metrics = context.metrics();
-        peerPort = new PeerPort(context);
+        peerPort = new PeerPort(context, store);
         peers = new LinkedPeers(context, peerPort);
         mirror = MirrorFollower.start(context, store, peerPort);
         new ClientsHeap(MemoryAccount.CLIENTS, mirror::lendHeap).enforce();
@@ -84,8 +89,8 @@ public final class QueryNode implements Node {
         engine.refuseOverload(context.get(Settings.QUERY_OVERLOAD_WAIT));
         shapes = new MaintainedQueries(mirror, store, context.environment(), Policy.of(context));
         shapes.register(context.metrics());
-        Supplier<ClusterStatus> status =
-                Suppliers.memoizeWithExpiration(() -> ClusterStatus.collect(context.config()), STATUS_AGE);
+        Supplier<ClusterStatus> status = Suppliers.memoizeWithExpiration(
+                () -> ClusterStatus.collect(config.withNodes(nodesNow(context))), STATUS_AGE);
         users = new Users(
                 context.config().secret(Secret.OWNER_PASSWORD),
                 new AccessStore(store, context.environment()),
@@ -188,5 +193,19 @@ public final class QueryNode implements Node {
         MemoryAccount.CLIENTS.afterEachChange(() -> {});
         mirror.close();
         peerPort.close();
+    }
+
+    /** A query node that was added on another machine may be in no file here. */
+    private List<NodeSpec> nodesNow(NodeContext context) {
+        List<NodeSpec> listed = context.listedNow().get();
+        Set<String> named = Stream.concat(listed.stream(), config.nodes().stream())
+                .map(NodeSpec::name)
+                .collect(Collectors.toSet());
+        return Stream.concat(
+                        listed.stream(),
+                        peers.known().stream()
+                                .filter(peer -> !named.contains(peer.name()))
+                                .map(PeerAddress::node))
+                .toList();
     }
 }

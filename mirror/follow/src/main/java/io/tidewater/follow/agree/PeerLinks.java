@@ -3,6 +3,7 @@ package io.tidewater.follow.agree;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
 import com.github.benmanes.caffeine.cache.RemovalCause;
+import com.google.common.base.Throwables;
 import io.tidewater.base.NodeSpec;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -14,11 +15,10 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
-import javax.net.ssl.SSLContext;
-import javax.net.ssl.SSLSocket;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -28,7 +28,7 @@ public final class PeerLinks implements Peers, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(PeerLinks.class);
     private static final int PATIENCE_MILLIS = 2000;
 
-    private final SSLContext tls;
+    private final PeerTls tls;
     private final LoadingCache<Member, Link> links = Caffeine.newBuilder()
             .expireAfterAccess(Duration.ofMinutes(1))
             .removalListener((@Nullable Member _, @Nullable Link link, RemovalCause _) -> {
@@ -38,7 +38,7 @@ public final class PeerLinks implements Peers, AutoCloseable {
             })
             .build(Link::new);
 
-    public PeerLinks(SSLContext tls) {
+    public PeerLinks(PeerTls tls) {
         this.tls = tls;
     }
 
@@ -52,14 +52,22 @@ public final class PeerLinks implements Peers, AutoCloseable {
 
     /** The process that answers at the member's address. It is told nothing. */
     public Optional<Member> occupant(Member member) {
-        return call(member, new Note(member, Membership.NONE, false, List.of()))
+        return greet(member)
                 .handle((reply, _) -> Optional.ofNullable(reply).map(Note::from))
                 .join();
     }
 
-    /** Whether that very process answers, or its port is open and silent, as a paused process's is. */
+    private CompletableFuture<Note> greet(Member member) {
+        return call(member, new Note(member, Membership.NONE, false, List.of()));
+    }
+
+    /** Whether that very process answers for this bucket, or its port is open and silent, as a paused process's is. */
     public boolean mayBeRunning(Member member) {
-        return occupant(member).map(member::equals).orElseGet(() -> holdsItsPort(member));
+        try {
+            return greet(member).join().from().equals(member);
+        } catch (CompletionException e) {
+            return !(Throwables.getRootCause(e) instanceof PeerTls.OtherBucket) && holdsItsPort(member);
+        }
     }
 
     /** A port whose queue is full drops connections, but unlike on a machine that is gone, the node's other ports do not. */
@@ -156,10 +164,8 @@ public final class PeerLinks implements Peers, AutoCloseable {
             socket = new Socket();
             socket.connect(new InetSocketAddress(peer.host(), peer.port()), PATIENCE_MILLIS);
             socket.setSoTimeout(PATIENCE_MILLIS);
-            var secured = (SSLSocket) tls.getSocketFactory().createSocket(socket, peer.host(), peer.port(), true);
-            var connected = new NoteStream(secured);
-            secured.startHandshake();
-            return connected;
+            socket.setTcpNoDelay(true);
+            return new NoteStream(tls.call(socket, peer.host(), peer.port()));
         }
 
         private void disconnect() {

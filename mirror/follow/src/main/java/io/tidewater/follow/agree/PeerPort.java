@@ -5,6 +5,7 @@ import io.tidewater.base.NodeContext;
 import io.tidewater.base.NodeFolder;
 import io.tidewater.base.NodeSpec;
 import io.tidewater.base.peer.PeerAddress;
+import io.tidewater.objects.ObjectStore;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -22,14 +23,16 @@ public final class PeerPort implements AutoCloseable {
 
     private static final int PATIENCE_MILLIS = 1000;
 
+    private final PeerTls tls;
     private final PeerServer server;
     private final PeerLinks links;
     private final Member self;
 
-    public PeerPort(NodeContext context) {
+    public PeerPort(NodeContext context, ObjectStore store) {
         NodeSpec node = context.self();
-        SSLContext tls = ClusterTls.forHost(context.config(), node.host()).context();
+        tls = new PeerTls(ClusterTls.forHost(context.config(), node.host()).context(), context.config(), store);
         server = new PeerServer(node, tls);
+        server.offer(PeerTls.GREETING, tls::answer);
         links = new PeerLinks(tls);
         self = new Member(
                 node.name(),
@@ -58,6 +61,10 @@ public final class PeerPort implements AutoCloseable {
 
     public Member self() {
         return self;
+    }
+
+    public PeerTls tls() {
+        return tls;
     }
 
     public Peers peers() {

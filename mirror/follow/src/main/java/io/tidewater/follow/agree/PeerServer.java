@@ -12,7 +12,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.UnaryOperator;
-import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLSocket;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -25,12 +24,12 @@ final class PeerServer implements AutoCloseable {
     /** A paused process shows that it lives by accepting connections, until its peers' attempts have filled this queue. */
     private static final int BACKLOG = 4096;
 
-    private final SSLContext tls;
+    private final PeerTls tls;
     private final ServerSocket listener;
     private final Set<Socket> connections = ConcurrentHashMap.newKeySet();
     private final Map<Integer, PeerPort.Service> services = new ConcurrentHashMap<>();
 
-    PeerServer(NodeSpec node, SSLContext tls) {
+    PeerServer(NodeSpec node, PeerTls tls) {
         this.tls = tls;
         try {
             listener = new ServerSocket();
@@ -82,8 +81,7 @@ final class PeerServer implements AutoCloseable {
 
     private void admit(Socket socket, UnaryOperator<Note> answer, PeerLinks links) {
         try {
-            var secured = (SSLSocket) tls.getSocketFactory().createSocket(socket, null, true);
-            secured.setNeedClientAuth(true);
+            SSLSocket secured = tls.accept(socket);
             var stream = new NoteStream(secured);
             socket.setSoTimeout(HANDSHAKE_MILLIS);
             secured.startHandshake();

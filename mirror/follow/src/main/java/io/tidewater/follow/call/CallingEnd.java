@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tidewater.base.peer.PeerAddress;
 import io.tidewater.base.peer.Standing;
+import io.tidewater.follow.agree.PeerTls;
 import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
 import java.io.DataInputStream;
@@ -16,7 +17,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
-import javax.net.ssl.SSLContext;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -34,13 +34,13 @@ final class CallingEnd implements AutoCloseable {
     private final Map<Long, CompletableFuture<byte[]>> unanswered = new ConcurrentHashMap<>();
     private volatile boolean closed;
 
-    CallingEnd(PeerAddress to, SSLContext tls, Introduction own) throws IOException {
+    CallingEnd(PeerAddress to, PeerTls tls, Introduction own) throws IOException {
         try {
             socket.setTcpNoDelay(true);
             socket.setKeepAlive(true);
             socket.connect(new InetSocketAddress(to.host(), to.port()), CONNECT_MILLIS);
             socket.setSoTimeout(HANDSHAKE_MILLIS);
-            Socket secured = tls.getSocketFactory().createSocket(socket, to.host(), to.port(), true);
+            Socket secured = tls.call(socket, to.host(), to.port());
             var out = new DataOutputStream(new BufferedOutputStream(secured.getOutputStream()));
             in = new DataInputStream(new BufferedInputStream(secured.getInputStream()));
             out.write(LinkedPeers.GREETING);

@@ -2,7 +2,6 @@ package io.tidewater.follow.call;
 
 import static com.google.common.base.Preconditions.checkState;
 
-import io.tidewater.base.ClusterTls;
 import io.tidewater.base.Environment;
 import io.tidewater.base.NodeContext;
 import io.tidewater.base.Role;
@@ -15,6 +14,7 @@ import io.tidewater.base.peer.QueryPeer;
 import io.tidewater.base.peer.QueryPeers;
 import io.tidewater.base.peer.Standing;
 import io.tidewater.follow.agree.PeerPort;
+import io.tidewater.follow.agree.PeerTls;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
@@ -30,7 +30,6 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.Supplier;
-import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -59,7 +58,7 @@ public final class LinkedPeers implements QueryPeers, AutoCloseable {
     private static final long MOST_PATIENCE_NANOS = Duration.ofMillis(100).toNanos();
 
     private final PeerAddress self;
-    private final SSLContext tls;
+    private final PeerTls tls;
     private final Environment environment;
     private final Map<String, Dialler> diallers = new ConcurrentSkipListMap<>();
     private final Map<Integer, AnsweringEnd.Offer> offers = new ConcurrentHashMap<>();
@@ -75,7 +74,7 @@ public final class LinkedPeers implements QueryPeers, AutoCloseable {
     @SuppressWarnings("FutureReturnValueIgnored") // It runs until the node closes.
     public LinkedPeers(NodeContext context, PeerPort port) {
         self = PeerAddress.of(context.self());
-        tls = ClusterTls.forHost(context.config(), self.host()).context();
+        tls = port.tls();
         environment = context.environment();
         port.offer(GREETING, (in, out) -> answer(new DataInputStream(in), new DataOutputStream(out)));
         context.config().nodes(Role.QUERY).forEach(node -> learnOf(PeerAddress.of(node), true));

@@ -2,8 +2,10 @@ package io.tidewater.follow.agree;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidewater.base.ClusterConfig;
 import io.tidewater.base.NodeSpec;
 import io.tidewater.base.Role;
+import io.tidewater.testkit.MemoryStore;
 import io.tidewater.testkit.TestNodes;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -12,6 +14,7 @@ import java.net.Socket;
 import java.net.SocketTimeoutException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import javax.net.ssl.SSLContext;
 import org.junit.jupiter.api.Test;
@@ -22,7 +25,8 @@ class PeerLinksTest {
     void aPausedMemberWhoseQueueIsFullMayStillBeRunning(@TempDir Path folder) throws Exception {
         NodeSpec node = TestNodes.onLoopback(Role.QUERY, 1, folder).getFirst();
         var member = new Member(node.name(), UUID.randomUUID(), node.host(), node.peerPort(), List.of());
-        try (var links = new PeerLinks(SSLContext.getDefault())) {
+        try (var links = new PeerLinks(
+                new PeerTls(SSLContext.getDefault(), ClusterConfig.generate(List.of(), Map.of()), new MemoryStore()))) {
             try (var paused = new ServerSocket(node.peerPort(), 1, InetAddress.getByName(node.host()))) {
                 fillQueue(paused);
                 assertThat(links.mayBeRunning(member)).isTrue();

@@ -17,8 +17,15 @@ import io.tidewater.base.peer.IncomingCall;
 import io.tidewater.base.peer.PeerAddress;
 import io.tidewater.base.peer.QueryPeer;
 import io.tidewater.base.peer.Standing;
+import io.tidewater.follow.agree.Member;
+import io.tidewater.follow.agree.Membership;
+import io.tidewater.follow.agree.Note;
+import io.tidewater.follow.agree.PeerLinks;
 import io.tidewater.follow.agree.PeerPort;
+import io.tidewater.follow.agree.PeerTls;
+import io.tidewater.objects.ObjectStore;
 import io.tidewater.testkit.Eventually;
+import io.tidewater.testkit.MemoryStore;
 import io.tidewater.testkit.TestNodes;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -50,6 +57,7 @@ class LinkedPeersTest {
         }
     }
 
+    private final ObjectStore bucket = new MemoryStore();
     private final List<Node> started = new ArrayList<>();
     private final CompletableFuture<IncomingCall> endless = new CompletableFuture<>();
     private final CompletableFuture<byte[]> testEnded = new CompletableFuture<>();
@@ -127,7 +135,8 @@ class LinkedPeersTest {
     @Test
     void aNodeThatTakesNoCallsIsAbsentUntilItIsUpgraded() {
         Node caller;
-        try (var old = new PeerPort(new NodeContext(config, config.nodes().get(1), false, Environment.SYSTEM))) {
+        try (var old =
+                new PeerPort(new NodeContext(config, config.nodes().get(1), false, Environment.SYSTEM), bucket)) {
             var hungUp = new CompletableFuture<Void>();
             old.offer(LinkedPeers.GREETING, (_, _) -> hungUp.complete(null));
             old.serve(note -> note);
@@ -146,18 +155,56 @@ class LinkedPeersTest {
                 .context();
         var stranger =
                 new Introduction(PeerAddress.of(config.nodes().get(1)), Traffic.BRIEF, Standing.WHOLE, List.of());
-        assertThatThrownBy(() -> new CallingEnd(PeerAddress.of(config.nodes().getFirst()), tls, stranger))
+        assertThatThrownBy(() -> new CallingEnd(
+                        PeerAddress.of(config.nodes().getFirst()), new PeerTls(tls, config, bucket), stranger))
                 .isInstanceOf(IOException.class);
     }
 
+    @Test
+    void aNodeThatReachesTheBucketByAnotherAddressIsAPeer() {
+        Node first = start(0, 0);
+        Node second = start(config.withSettings(Map.of("store.endpoint", "http://127.0.0.1:1")), bucket, 1, 0, 1);
+
+        assertThat(second.onlyPeer().call(ECHO, new byte[] {7}).join()).containsExactly(7);
+        assertThat(first.onlyPeer().call(ECHO, new byte[] {8}).join()).containsExactly(8);
+        assertThat(bucket.list("", "", 10)).isEmpty();
+    }
+
+    @Test
+    void aNodeOnACopyOfTheBucketCallsNoneOfTheOriginal() {
+        Node original = start(0, 0);
+        Node copy = start(config.withSettings(Map.of("store.url", "s3://copy")), new MemoryStore(), 1, 0, 1);
+        Member member = original.port.self();
+
+        assertThatThrownBy(() -> copy.port
+                        .peers()
+                        .call(member, new Note(copy.port.self(), Membership.NONE, false, List.of()))
+                        .join())
+                .hasRootCauseMessage("It reads another bucket");
+        assertThatThrownBy(() -> new CallingEnd(
+                        PeerAddress.of(config.nodes().getFirst()),
+                        copy.port.tls(),
+                        new Introduction(
+                                PeerAddress.of(config.nodes().get(1)), Traffic.BRIEF, Standing.WHOLE, List.of())))
+                .hasMessage("It reads another bucket");
+        assertThat(original.peers.known()).isEmpty();
+        try (var links = new PeerLinks(copy.port.tls())) {
+            assertThat(links.mayBeRunning(member)).isFalse();
+        }
+    }
+
     private Node start(int index, int... listed) {
+        return start(config, bucket, index, listed);
+    }
+
+    private Node start(ClusterConfig own, ObjectStore store, int index, int... listed) {
         List<NodeSpec> file = IntStream.of(listed).mapToObj(config.nodes()::get).toList();
-        var context = new NodeContext(config.withNodes(file), config.nodes().get(index), false, Environment.SYSTEM);
+        var context = new NodeContext(own.withNodes(file), config.nodes().get(index), false, Environment.SYSTEM);
         // A listener keeps its port until its thread has woken.
         Eventually.until(
                 "the port is free",
                 () -> PortClaims.isFree(context.self().host(), context.self().peerPort()));
-        var port = new PeerPort(context);
+        var port = new PeerPort(context, store);
         var peers = new LinkedPeers(context, port);
         peers.offer(ECHO, Environment.SYSTEM.io(), IncomingCall::request);
         peers.offer(BULK_ECHO, Environment.SYSTEM.io(), IncomingCall::request);

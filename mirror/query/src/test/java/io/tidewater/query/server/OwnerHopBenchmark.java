@@ -9,6 +9,7 @@ import io.tidewater.follow.TenantHistory;
 import io.tidewater.follow.agree.PeerPort;
 import io.tidewater.follow.call.LinkedPeers;
 import io.tidewater.testkit.Eventually;
+import io.tidewater.testkit.MemoryStore;
 import io.tidewater.testkit.TestNodes;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
@@ -45,7 +46,7 @@ final class OwnerHopBenchmark {
         List<OwnerNodes.Node> started = new ArrayList<>();
         for (NodeSpec spec : config.nodes()) {
             var context = new NodeContext(config, spec, false, Environment.SYSTEM);
-            var port = new PeerPort(context);
+            var port = new PeerPort(context, new MemoryStore());
             var links = new LinkedPeers(context, port);
             started.add(nodes.startOn(links));
             links.announce(started.getLast()::standing);

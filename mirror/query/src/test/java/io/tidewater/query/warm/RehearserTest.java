@@ -20,6 +20,7 @@ import io.tidewater.pgwire.server.ScramVerifier;
 import io.tidewater.pgwire.server.Session;
 import io.tidewater.pgwire.server.Statement;
 import io.tidewater.testkit.Eventually;
+import io.tidewater.testkit.MemoryStore;
 import io.tidewater.testkit.SeededEnvironment;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -60,7 +61,7 @@ class RehearserTest {
 
         var self = new NodeSpec("query-1", Role.QUERY, "127.0.0.1", 0, dir);
         var context = new NodeContext(ClusterConfig.generate(List.of(self), Map.of()), self, false, clock);
-        try (var port = new PeerPort(context);
+        try (var port = new PeerPort(context, new MemoryStore());
                 var warmUp = new WarmUp(
                         context,
                         new Sampling(),

@@ -18,7 +18,9 @@ import io.tidewater.follow.agree.Member;
 import io.tidewater.follow.agree.Membership;
 import io.tidewater.follow.agree.MembershipLog;
 import io.tidewater.follow.agree.PeerLinks;
+import io.tidewater.follow.agree.PeerTls;
 import io.tidewater.objects.S3ObjectStore;
+import io.tidewater.testkit.MemoryStore;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.lang.reflect.Field;
@@ -220,8 +222,9 @@ class AgreementIT {
         SSLContext anonymous = SSLContext.getInstance("TLS");
         anonymous.init(null, new TrustManager[] {ClusterTls.forClient(config).trustManager()}, null);
 
-        try (var stranger = new PeerLinks(anonymous);
-                var peer = new PeerLinks(ClusterTls.forClient(config).context())) {
+        try (var stranger = new PeerLinks(new PeerTls(anonymous, config, new MemoryStore()));
+                var peer =
+                        new PeerLinks(new PeerTls(ClusterTls.forClient(config).context(), config, new MemoryStore()))) {
             assertThat(stranger.occupant(member)).isEmpty();
             assertThat(peer.occupant(member)).contains(member);
         }
