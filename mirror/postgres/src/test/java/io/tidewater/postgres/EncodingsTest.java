@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.scan.snapshot.Snapshot;
 import io.tidewater.table.schema.TableSchema;
-import io.tidewater.testkit.KnownBug;
 import io.tidewater.testkit.Slow;
 import java.nio.file.Path;
 import java.util.List;
@@ -54,18 +53,28 @@ class EncodingsTest extends OnEachVersion {
         }
     }
 
-    @Test
-    @KnownBug(value = "Two codes of one character become one text in UTF-8", failsWith = "distinct texts")
-    void twoCodesOfOneCharacterStayApart(@TempDir Path folder) throws Exception {
-        try (var legacy = new MirrorRig(postgres, folder, "ENCODING EUC_JP TEMPLATE template0")) {
-            legacy.sql("CREATE TABLE t (s) AS VALUES (E'\\xad\\xe2'), (E'\\x8f\\xa2\\xf1')");
+    @ParameterizedTest
+    @CsvSource({"EUC_JP, \\xad\\xe2, \\x8f\\xa2\\xf1", "EUC_TW, \\xc4\\xa1, \\x8e\\xa1\\xc4\\xa1"})
+    void theSecondCodeOfACharacterClosesItsTableUntilItIsCorrected(
+            String encoding, String first, String second, @TempDir Path folder) throws Exception {
+        try (var legacy = new MirrorRig(postgres, folder, "ENCODING " + encoding + " TEMPLATE template0")) {
+            legacy.sql(
+                    "CREATE TABLE t (id int, s text, n numeric, j jsonb); INSERT INTO t VALUES (1, E'%s', 1.5, '[]'), (2, NULL, NULL, NULL)"
+                            .formatted(first));
             legacy.start();
-            Snapshot mirror = legacy.settled();
+            legacy.assertMirrored();
 
-            assertThat(legacy.query("SELECT count(DISTINCT s) FROM t")).containsExactly("2");
-            assertThat(MirrorRig.rows(mirror, mirror.tables().getFirst()))
-                    .as("distinct texts")
-                    .doesNotHaveDuplicates();
+            legacy.sql("INSERT INTO t VALUES (3, E'%s')".formatted(second));
+
+            legacy.awaitProblem("public.t holds text that cannot be converted to UTF-8 and back");
+            legacy.sql("CREATE TABLE other AS SELECT 1 AS id");
+            legacy.caughtUp();
+            Snapshot mirror = legacy.published();
+            assertThat(MirrorRig.isReadable(mirror, MirrorRig.table(mirror, "t")))
+                    .isFalse();
+
+            legacy.sql("UPDATE t SET s = convert_from(convert_to(s, 'UTF8'), 'UTF8')");
+            legacy.assertMirrored();
         }
     }
 

@@ -5,29 +5,13 @@ import static org.assertj.core.api.Assumptions.assumeThat;
 
 import io.tidewater.table.schema.TableSchema;
 import io.tidewater.testkit.Slow;
-import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 
 /** Primary keys that do not tell the mirror which row a change is of. */
 @Slow
 class UnreliableKeysTest extends OnEachVersion {
     private static final String PARTED =
             "CREATE TABLE t (id int, at int, v text, PRIMARY KEY (id, at)) PARTITION BY LIST (at)";
-
-    @Test
-    void twoKeysThatAreOneTextInUtf8StayTwoRows(@TempDir Path folder) throws Exception {
-        try (var japanese = new MirrorRig(postgres, folder, "ENCODING EUC_JP TEMPLATE template0")) {
-            japanese.sql("CREATE TABLE t (code text PRIMARY KEY, stock int)");
-            japanese.start();
-
-            japanese.sql(
-                    "INSERT INTO t VALUES (E'\\xad\\xe2', 10), (E'\\x8f\\xa2\\xf1', 20)",
-                    "DELETE FROM t WHERE stock = 20");
-
-            assertThat(japanese.contents().get("t")).containsExactly("№|10");
-        }
-    }
 
     @Test
     void aDeferrableKeyInOnePartitionCountsAsNoKey() {

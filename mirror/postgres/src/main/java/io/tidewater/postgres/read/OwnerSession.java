@@ -3,9 +3,11 @@ package io.tidewater.postgres.read;
 import io.tidewater.base.UserError;
 import io.tidewater.pgsql.SqlState;
 import io.tidewater.pgsql.lexer.Quoting;
+import io.tidewater.pgsql.type.DataType;
 import io.tidewater.pgsql.type.PgType;
 import io.tidewater.postgres.connection.DatabaseException;
 import io.tidewater.postgres.connection.SourceConnection;
+import io.tidewater.postgres.connection.Twins;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
@@ -77,9 +79,15 @@ public final class OwnerSession implements AutoCloseable {
         /** Takes the queries one after another, each to its end. */
         CopyOut copy(List<Output> outputs, String condition) throws SQLException {
             String list = IntStream.range(0, outputs.size())
-                    .mapToObj(i -> outputs.get(i).expression() + " AS c" + i)
+                    .mapToObj(i -> checked(outputs.get(i)) + " AS c" + i)
                     .collect(Collectors.joining(", "));
             return asOwner(outputs, rows(list, condition));
+        }
+
+        private String checked(Output output) {
+            return hasTwins && !DataType.of(output.type()).isLong()
+                    ? Twins.refusing(output.expression())
+                    : output.expression();
         }
 
         /**
@@ -134,12 +142,14 @@ public final class OwnerSession implements AutoCloseable {
     }
 
     private final SourceConnection link;
+    private final boolean hasTwins;
     private String functionOwner = "";
 
     /** Takes the link for itself. */
     public OwnerSession(SourceConnection link) {
         this.link = link;
         link.run(SETTINGS);
+        hasTwins = Twins.canOccur(link);
     }
 
     /**

@@ -4,6 +4,7 @@ import com.google.common.base.Utf8;
 import io.tidewater.pgsql.SqlState;
 import io.tidewater.postgres.connection.DatabaseException;
 import io.tidewater.postgres.connection.SourceConnection;
+import io.tidewater.postgres.connection.Twins;
 import java.sql.SQLException;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -41,7 +42,7 @@ final class ServerEncoding {
         return name.equals("UTF8") ? Optional.empty() : Optional.of(new ServerEncoding(link, name));
     }
 
-    /** @throws SQLException as PostgreSQL would, if the text has no form in UTF-8 */
+    /** @throws SQLException as PostgreSQL would, if the text has no form of its own in UTF-8 */
     void convert(byte[] text, int offset, int length, Sink sink) throws SQLException {
         if (name.equals("SQL_ASCII")) { // It holds whatever bytes it was given.
             if (!Utf8.isWellFormed(text, offset, length)) {
@@ -81,7 +82,8 @@ final class ServerEncoding {
             return characters.computeIfAbsent(
                     code,
                     _ -> link.one(
-                            "SELECT convert(?, getdatabaseencoding(), 'UTF8')",
+                            "SELECT convert_to(%s, 'UTF8') FROM convert_from(?, getdatabaseencoding()) t"
+                                    .formatted(Twins.refusing("t")),
                             row -> row.getBytes(1),
                             Arrays.copyOfRange(text, from, to)));
         } catch (DatabaseException e) {

@@ -57,7 +57,7 @@ public final class SlotReader implements AutoCloseable {
         private Undecodable(DatabaseException cause) {
             super(
                     cause.isUnconvertibleText()
-                            ? "the log holds text that PostgreSQL cannot convert to UTF-8"
+                            ? "the log holds text that PostgreSQL cannot convert to UTF-8 and back"
                             : "the log holds a commit that cannot be decoded (%s)".formatted(cause.getMessage()),
                     cause);
         }

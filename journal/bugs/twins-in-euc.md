@@ -1,0 +1,11 @@
+# Two codes of one character compared as equal
+
+**Cause.** Both become one text in UTF-8. PostgreSQL 15 has 23 such characters in `EUC_JP`, and 5,865 in `EUC_TW`, where all of the first plane has a second code.
+
+**Options.** The first plan was to refuse queries that compare these characters. The count ended it: that is nearly all Chinese text, and `㈱` is in many Japanese names. Only capture sees which code a row has.
+
+**Fix.** The code that UTF-8 does not convert back to counts as text that cannot be converted, in copies and in the log. Its table is closed until the value is corrected. A client that speaks UTF-8 never writes such a code.
+
+**Test.** `EncodingsTest`. It replaces one in `UnreliableKeysTest`, which stored both codes.
+
+**Left.** As with other such text, one in the log has everything copied again. One that an earlier release has stored stays until its table is next copied.
