@@ -8,6 +8,7 @@ import io.tidewater.pgsql.type.Field;
 import io.tidewater.pgwire.server.Client;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -18,8 +19,9 @@ public interface Asker {
      * Settings by their names in lower case.
      *
      * @param refused those that exist, but that a statement gets an error for
+     * @param missing if present, the only ones that may count as missing
      */
-    record Settings(Map<String, String> values, Set<String> refused) {}
+    record Settings(Map<String, String> values, Set<String> refused, Optional<Set<String>> missing) {}
 
     Client client();
 

@@ -55,6 +55,9 @@ public final class CompanionSession implements AutoCloseable {
     private static final Pattern OUTDATED =
             Pattern.compile("permission denied for (?:view|function) (.*) \\(outdated \\d+\\)", Pattern.DOTALL);
 
+    /** See {@code make_shell} in template.sql. */
+    private static final Pattern SHELL = Pattern.compile("type \"?(.*?)\"? is only a shell", Pattern.DOTALL);
+
     /** @param fields empty if it is of a kind that returns no rows */
     public record Shape(List<SqlType> parameters, Optional<List<Field>> fields) {}
 
@@ -355,12 +358,15 @@ public final class CompanionSession implements AutoCloseable {
     private static RuntimeException explained(PgException error, SqlText text, Excerpt excerpt) {
         Optional<PgException> refusal = excerpt.refusalBehind(error);
         Matcher outdated = OUTDATED.matcher(error.getMessage());
+        Matcher shell = SHELL.matcher(error.getMessage());
         if (outdated.matches()) {
             return new PgException(
                             SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
                             "%s has changed since a temporary view or table that uses it was created"
                                     .formatted(outdated.group(1)))
                     .withHint("Drop that, and create it again.");
+        } else if (shell.matches()) {
+            return new Declined("it lacks the columns of " + shell.group(1), error);
         } else if (refusal.isPresent()) {
             return refusal.get();
         } else if (error.state() == SqlState.INSUFFICIENT_PRIVILEGE

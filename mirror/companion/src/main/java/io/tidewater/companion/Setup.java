@@ -71,6 +71,7 @@ final class Setup {
         }
         values.put("mirror.settings", Json.text(shown.values()));
         values.put("mirror.refused", Json.text(shown.refused()));
+        values.put("mirror.missing", shown.missing().map(Json::text).orElse(""));
         asker.facts().forEach((name, value) -> values.put("mirror." + name, value));
         return "DISCARD PLANS; RESET ALL; SET LOCAL ROLE %s; SET LOCAL search_path = %s;"
                         .formatted(identifier(role(asker.client())), excerpt.searchPath())

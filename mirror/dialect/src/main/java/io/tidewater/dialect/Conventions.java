@@ -1,5 +1,6 @@
 package io.tidewater.dialect;
 
+import io.tidewater.pgsql.codec.Floats;
 import io.tidewater.pgsql.codec.InputStyle;
 import io.tidewater.pgsql.codec.OwnAbbreviations;
 import io.tidewater.pgsql.settings.Convention;
@@ -12,7 +13,7 @@ import java.util.stream.Stream;
  * All that a translation knows of its session's settings.
  *
  * @param literals how quoted literals are read. As in PostgreSQL, that was settled when the statement was prepared.
- * @param unfollowed the settings whose values make a query fail if it depends on them
+ * @param unfollowed the settings whose values the codecs do not follow. Most make a query fail if it depends on them.
  * @param dumps whether the session is pg_dump's, which sorts names but does not depend on their order
  */
 public record Conventions(Times times, Times literals, Map<Convention, String> unfollowed, boolean dumps) {
@@ -49,6 +50,18 @@ public record Conventions(Times times, Times literals, Map<Convention, String> u
                         Convention.INTERVAL_STYLE)
                 .collect(Collectors.toMap(convention -> convention, _ -> Convention.UNKNOWN));
         return new Conventions(times, times, unknown, false);
+    }
+
+    /** One that is not known counts as exact, so {@linkplain #requireKnown ask} before a float is printed. */
+    public int extraFloatDigits() {
+        String value = unfollowed.getOrDefault(Convention.FLOAT_DIGITS, Convention.UNKNOWN);
+        return value.equals(Convention.UNKNOWN) ? Floats.EXACT : Integer.parseInt(value);
+    }
+
+    public void requireKnown(Convention convention) {
+        if (Convention.UNKNOWN.equals(unfollowed.get(convention))) {
+            dependOn(convention);
+        }
     }
 
     /** Refuses the query unless the setting's value is followed. */

@@ -13,6 +13,7 @@ public final class PgException extends RuntimeException {
     private final String code;
     private final @Nullable String detail;
     private final @Nullable String hint;
+    private final @Nullable String context;
     private final int position;
 
     public PgException(SqlState state, String message) {
@@ -20,7 +21,7 @@ public final class PgException extends RuntimeException {
     }
 
     public PgException(SqlState state, String message, @Nullable Throwable cause) {
-        this(state, state.code(), message, null, null, 0, cause);
+        this(state, state.code(), message, null, null, null, 0, cause);
     }
 
     private PgException(
@@ -29,6 +30,7 @@ public final class PgException extends RuntimeException {
             String message,
             @Nullable String detail,
             @Nullable String hint,
+            @Nullable String context,
             int position,
             @Nullable Throwable cause) {
         super(message, cause);
@@ -36,6 +38,7 @@ public final class PgException extends RuntimeException {
         this.code = code;
         this.detail = detail;
         this.hint = hint;
+        this.context = context;
         this.position = position;
     }
 
@@ -63,24 +66,29 @@ public final class PgException extends RuntimeException {
                 .filter(known -> known.code().equals(code))
                 .findAny()
                 .orElse(SqlState.RAISE_EXCEPTION);
-        return new PgException(state, code, message, detail, hint, 0, null);
+        return new PgException(state, code, message, detail, hint, null, 0, null);
     }
 
     public PgException withDetail(String text) {
-        return new PgException(state, code, getMessage(), text, hint, position, getCause());
+        return new PgException(state, code, getMessage(), text, hint, context, position, getCause());
     }
 
     public PgException withHint(String text) {
-        return new PgException(state, code, getMessage(), detail, text, position, getCause());
+        return new PgException(state, code, getMessage(), detail, text, context, position, getCause());
+    }
+
+    /** Says where in the statement's data it arose. */
+    public PgException withContext(String text) {
+        return new PgException(state, code, getMessage(), detail, hint, text, position, getCause());
     }
 
     public PgException withCause(Throwable other) {
-        return new PgException(state, code, getMessage(), detail, hint, position, other);
+        return new PgException(state, code, getMessage(), detail, hint, context, position, other);
     }
 
     /** Points the client at a place in the statement; {@code offset} counts chars from 0. */
     public PgException at(int offset) {
-        return new PgException(state, code, getMessage(), detail, hint, offset + 1, getCause());
+        return new PgException(state, code, getMessage(), detail, hint, context, offset + 1, getCause());
     }
 
     public SqlState state() {
@@ -103,6 +111,10 @@ public final class PgException extends RuntimeException {
 
     public @Nullable String hint() {
         return hint;
+    }
+
+    public @Nullable String context() {
+        return context;
     }
 
     /** The place in the statement counted from 1, or 0 for none. */

@@ -5,17 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidewater.table.schema.Attributes;
 import io.tidewater.table.schema.Equipment;
 import io.tidewater.testkit.Eventually;
-import io.tidewater.testkit.Programs;
 import io.tidewater.testkit.Slow;
 import io.tidewater.testkit.TestPostgres;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -24,31 +21,26 @@ import org.junit.jupiter.api.io.TempDir;
 @Slow
 class EditedRulesTest {
     @Test
-    void anEditedRuleOfUnaccentShowsByWhatItDoes(@TempDir Path folder, @TempDir Path installation) throws Exception {
-        Programs.run(List.of(
-                "sh",
-                "-c",
-                "cp -rL --parents /usr/lib/postgresql/15 /usr/share/postgresql/15 $0 && chmod -R a+rX $0",
-                installation.toString()));
-        try (TestPostgres postgres =
-                        TestPostgres.start(installation.resolve("usr/lib/postgresql/15/bin"), "jit = off");
+    void textSearchIsVouchedForOnlyOnAHostedService(@TempDir Path folder) throws Exception {
+        try (TestPostgres postgres = TestPostgres.start(15, "jit = off");
                 var rig = new MirrorRig(postgres, folder)) {
-            rig.sql("CREATE EXTENSION unaccent");
+            rig.sql("CREATE EXTENSION unaccent; CREATE EXTENSION seg");
             Equipment companion = withAllFiles(rig);
             Roles.install(rig, false);
             rig.startCapture();
-            Eventually.until("capture serves", () -> rig.report().serving());
             Eventually.until(
-                    "capture has tried the rules",
-                    () -> published(rig).items().get("behaviour.unaccent").isPresent());
-            assertThat(published(rig).items().get("files.unaccent")).isEmpty();
-            assertThat(published(rig).isMatchedBy(companion, "unaccent")).isTrue();
+                    "capture has read the equipment",
+                    () -> rig.report().serving()
+                            && published(rig).version("seg").isPresent());
 
-            Path rules = installation.resolve("usr/share/postgresql/15/tsearch_data/unaccent.rules");
-            Files.writeString(rules, Files.readString(rules).replace("ä\ta\n", "ä\tae\n"));
-            rig.sql("CREATE EXTENSION seg"); // Any change of equipment spares the wait for the next look.
+            assertThat(published(rig).isMatchedBy(companion, "unaccent")).isFalse();
+            assertThat(published(rig).isMatchedBy(companion, Equipment.BUILT_IN))
+                    .isFalse();
+            assertThat(published(rig).isMatchedBy(companion, "seg")).isTrue();
 
-            Eventually.until("the edit shows", () -> !published(rig).isMatchedBy(companion, "unaccent"));
+            rig.sql("CREATE ROLE supabase_admin");
+
+            Eventually.until("nobody can edit the files", () -> published(rig).isMatchedBy(companion, "unaccent"));
             assertThat(published(rig).isMatchedBy(companion, Equipment.BUILT_IN))
                     .isTrue();
         }
@@ -62,7 +54,7 @@ class EditedRulesTest {
         Map<String, String> items = new HashMap<>();
         try (Connection source = rig.connect();
                 Statement statement = source.createStatement();
-                ResultSet rows = statement.executeQuery(Equipment.QUERY_OF_COMPANION)) {
+                ResultSet rows = statement.executeQuery(Equipment.QUERY_WITH_FILES)) {
             while (rows.next()) {
                 items.put(rows.getString(1), rows.getString(2));
             }

@@ -40,6 +40,9 @@ public final class Excerpt {
     /** These run the queries that their arguments spell. */
     private static final Pattern RUNS_ARGUMENTS = Pattern.compile("crosstab[234]?|ts_stat");
 
+    /** The last argument of these is the name of a type. */
+    private static final Pattern NAMES_TYPE = Pattern.compile("pg_input_(is_valid|error_info)");
+
     /** Keywords such as IN, BETWEEN and LIKE stand for these. */
     private static final List<String> IMPLIED_ROUTINES =
             List.of(SourceRoutine.CAST, "=", "<>", "<", "<=", ">", ">=", "~~", "!~~", "~~*", "!~~*", "~", "!~");
@@ -69,6 +72,7 @@ public final class Excerpt {
     final TypeDeclarations types = new TypeDeclarations(this);
     final CollationDeclarations collations;
     final Equipment equipment;
+    final DomainColumns domains = new DomainColumns();
     final ScanOrder order = new ScanOrder();
 
     private final RelationDeclarations relations;
@@ -116,7 +120,8 @@ public final class Excerpt {
         hideTypes();
         firstOnPath.forEach(this::checkNamesake);
         relations.check(texts);
-        functions.check(relations.haveDomains());
+        domains.check(texts);
+        functions.check();
         checkRoutines();
         types.checkColumnsOf(statement);
         checkModelsOf(statement);
@@ -145,7 +150,10 @@ public final class Excerpt {
     }
 
     void requireAsAtSource(String extension) {
-        if (!isAsAtSource(extension)) {
+        if (Equipment.of(source.database()).hidesFilesOf(extension, equipment)) {
+            throw new Declined(
+                    "capture's role may not read the source's files of stop words and rules, which may have been edited");
+        } else if (!isAsAtSource(extension)) {
             throw new Declined(
                     extension.equals(Equipment.BUILT_IN)
                             ? "the source has altered or hidden a built-in configuration or dictionary of text search, or has other stop words"
@@ -356,6 +364,8 @@ public final class Excerpt {
             }
             if (text.isCall(index) && RUNS_ARGUMENTS.matcher(word).matches()) {
                 readArguments(text, index, under);
+            } else if (text.isCall(index) && NAMES_TYPE.matcher(word).matches()) {
+                readTypeName(text, index, under);
             }
         });
         return found;
@@ -391,6 +401,24 @@ public final class Excerpt {
                         .formatted(text.at(call).text()));
             }
         }
+    }
+
+    private void readTypeName(SqlText text, int call, Catalog under) {
+        int end = call + 2;
+        for (int depth = 0;
+                end < text.tokens().size() && (depth > 0 || !text.at(end).isSymbol(")"));
+                end++) {
+            depth += text.at(end).isSymbol("(") ? 1 : text.at(end).isSymbol(")") ? -1 : 0;
+        }
+        // The source prints a stored constant with its type.
+        int name = end - (text.at(end - 2).isSymbol("::") ? 3 : 1);
+        if (text.at(name).kind() != Token.Kind.STRING || !text.at(name - 1).isSymbol(",")) {
+            throw new Declined("the type for %s is not a plain string"
+                    .formatted(text.at(call).text()));
+        }
+        SqlText type = SqlText.of(text.at(name).text());
+        ClosedNames.check(type);
+        read(type, under);
     }
 
     /** Declares a name unless that is done, and adds it to the needs. False if it means nothing. */

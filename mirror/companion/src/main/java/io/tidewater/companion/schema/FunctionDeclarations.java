@@ -56,8 +56,15 @@ final class FunctionDeclarations {
         return namedByBodies;
     }
 
-    void check(boolean columnsHaveDomains) {
-        if (columnsHaveDomains && !overloadedByDomain.isEmpty()) {
+    void check() {
+        callable.values().stream()
+                .flatMap(List::stream)
+                .filter(this::mayTakeDomainOfColumn)
+                .findFirst()
+                .ifPresent(function -> {
+                    throw excerpt.domains.declined(function.name());
+                });
+        if (excerpt.domains.exist() && !overloadedByDomain.isEmpty()) {
             throw new Declined("the domain of a column may decide among the functions called "
                     + overloadedByDomain.iterator().next());
         }
@@ -70,6 +77,21 @@ final class FunctionDeclarations {
                 .ifPresent(setting -> {
                     throw new Declined("current_setting may ask for " + setting + ", which a function sets");
                 });
+    }
+
+    /** PL/pgSQL may assign to its parameters, and any function converts its result. */
+    private boolean mayTakeDomainOfColumn(SourceFunction function) {
+        SourceFunction.Declaration declared = function.declaration().orElseThrow();
+        List<SourceFunction.Argument> written =
+                declared.argumentsIn(textOf(function).procedural() ? "ibvot" : "bot");
+        return excerpt.domains.exist()
+                && Stream.concat(written.stream().map(SourceFunction.Argument::type), Stream.of(declared.result()))
+                        .anyMatch(type -> type.builtInOid() != 0
+                                ? type.name().startsWith("any")
+                                : excerpt.domains.areFieldsOf(SqlType.parse(type.name())
+                                        .scalar()
+                                        .identity()
+                                        .typeName()));
     }
 
     /** The companion's {@code current_setting} has only the session's values. It checks a computed name itself. */

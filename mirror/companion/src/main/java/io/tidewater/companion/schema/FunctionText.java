@@ -87,53 +87,8 @@ record FunctionText(SqlText text, boolean procedural) {
     }
 
     String forCompanion() {
-        return SqlText.of(text.replacing(index -> isComparedSetting(index)
-                        ? Optional.of("\"compared setting\"")
-                        : procedural ? guarded(index) : Optional.empty()))
+        return SqlText.of(text.replacing(index -> procedural ? guarded(index) : Optional.empty()))
                 .forCompanion();
-    }
-
-    /**
-     * The source's planner reads a setting in a query's plain condition too, so there it may narrow a scan beneath any handler. It may
-     * never read one in a later argument, as of {@code coalesce}, in a {@code FILTER}, in a later clause or before an {@code OR}.
-     */
-    private boolean isComparedSetting(int call) {
-        if (!text.isKeyword(call, "current_setting")
-                || !text.isCall(call)
-                || !text.qualifier(call).orElse("pg_catalog").equals("pg_catalog")
-                || precedesOr(call)) {
-            return false;
-        }
-        int depth = 0;
-        for (int index = call - 1; index >= 0 && !text.at(index).isSymbol(";"); index--) {
-            if (text.at(index).isSymbol(")")) {
-                depth++;
-            } else if (depth > 0) {
-                depth -= text.at(index).isSymbol("(") ? 1 : 0;
-            } else if (text.isKeyword(index, "where", "on")) {
-                return !text.at(index - 1).isSymbol("(") && !text.isKeyword(index - 1, "distinct");
-            } else if (text.at(index).isSymbol(",")
-                    || text.isKeyword(
-                            index, "select", "case", "or", "then", "loop", "by", "having", "limit", "offset")) {
-                return false;
-            }
-        }
-        return false;
-    }
-
-    /** One in parentheses that open later has no say in whether the call is read. */
-    private boolean precedesOr(int call) {
-        int depth = 0;
-        for (int index = call; index < text.tokens().size() && !text.at(index).isSymbol(";"); index++) {
-            if (text.at(index).isSymbol("(")) {
-                depth++;
-            } else if (text.at(index).isSymbol(")")) {
-                depth = Math.max(0, depth - 1);
-            } else if (depth == 0 && text.isKeyword(index, "or")) {
-                return true;
-            }
-        }
-        return false;
     }
 
     private boolean startsHandlers(int index) {

@@ -50,7 +50,6 @@ final class RelationDeclarations {
     private final Map<String, List<Relation.Excluded>> excluded = new HashMap<>();
     private final Set<String> xmlColumns = new HashSet<>();
     private final Map<String, PgException> unusableColumns = new TreeMap<>();
-    private final Set<String> domainColumns = new HashSet<>();
 
     RelationDeclarations(Excerpt excerpt, boolean pushesConditions) {
         this.pushesConditions = pushesConditions;
@@ -67,11 +66,6 @@ final class RelationDeclarations {
 
     boolean isOwnView(ObjectName name) {
         return ownViews.contains(name);
-    }
-
-    /** Such a column has the type under its domain here. */
-    boolean haveDomains() {
-        return !domainColumns.isEmpty();
     }
 
     /** The refusal of a column that some text names, and whose type the companion lacks. It counts as text there. */
@@ -95,7 +89,10 @@ final class RelationDeclarations {
             found.add(name.name());
             unreadable.add(name);
             excerpt.refuse(name, e);
-            return Optional.of(new Declaration("CREATE TYPE %s AS ()".formatted(name.quoted()), Set.of()));
+            return Optional.of(new Declaration(
+                    "CREATE TYPE %s AS (); SELECT %s.make_shell(%s)"
+                            .formatted(name.quoted(), ObjectName.OWN_SCHEMA, literal(name.quoted())),
+                    Set.of()));
         }
     }
 
@@ -142,6 +139,9 @@ final class RelationDeclarations {
     private Declaration scanned(ObjectName name, Relation relation) {
         Set<ObjectName> needs = new HashSet<>();
         List<Attribute> attributes = attributes(name, relation);
+        if (relation instanceof Relation.SourceView view) {
+            excerpt.domains.addColumnsOf(name, view, excerpt.source.database());
+        }
         List<String> columns = new ArrayList<>();
         Set<String> closed = new HashSet<>(closedColumns(name, relation));
         for (Attribute column : attributes) {
@@ -258,7 +258,9 @@ final class RelationDeclarations {
                 name.name(),
                 catalog().excludedColumns(table),
                 (some, more) -> Stream.concat(some.stream(), more.stream()).toList());
-        table.columns().stream().filter(Relation.Attribute::domain).forEach(column -> domainColumns.add(column.name()));
+        table.columns().stream()
+                .filter(Relation.Attribute::domain)
+                .forEach(column -> excerpt.domains.add(name, column.name()));
         List<Attribute> all = new ArrayList<>();
         table.columns()
                 .forEach(column -> all.add(new Attribute(
@@ -330,6 +332,7 @@ final class RelationDeclarations {
                                 .allMatch(input -> readsAlike(input, catalog().ownerOf(view))))) {
             return Optional.empty();
         }
+        excerpt.domains.addColumnsOf(name, view, excerpt.source.database());
         Set<ObjectName> needs = excerpt.read(query, catalog());
         List<String> columns = Lists.transform(view.columns(), ResultColumn::name);
         String sql = "CREATE VIEW %s (%s) WITH (security_invoker, security_barrier = %s) AS %s;"
@@ -361,9 +364,7 @@ final class RelationDeclarations {
 
     /** Declines wherever the difference between such a view and the source's table might show. */
     void check(List<SqlText> texts) {
-        if (haveDomains() && excerpt.hasWord("pg_typeof")) {
-            throw new Declined("pg_typeof may be asked about a domain");
-        } else if (xmlColumns.stream().anyMatch(excerpt::hasWord)
+        if (xmlColumns.stream().anyMatch(excerpt::hasWord)
                 && Stream.of("text", "varchar", "char", "character", "bpchar", "xmlserialize")
                         .anyMatch(excerpt::hasWord)) {
             throw new Declined("a column of type xml may be cast to text, which at the source keeps its declaration");
@@ -375,15 +376,6 @@ final class RelationDeclarations {
                 if (partitioned.contains(word)
                         && text.isKeyword(start - (text.at(start - 1).isSymbol("(") ? 2 : 1), "only")) {
                     throw new Declined("ONLY leaves out the partitions of " + word);
-                } else if (unreadable.stream()
-                                .anyMatch(name -> word.equals(name.name()) || word.equals("_" + name.name()))
-                        && text.mayBeType(index)) {
-                    throw new Declined("it lacks the columns of " + word);
-                } else if (domainColumns.contains(word)
-                        && text.at(index + 1).isSymbol("%")
-                        && text.isKeyword(index + 2, "type")
-                        && new FunctionText(text, true).catchesErrors()) {
-                    throw new Declined("a handler may rely on the checks of the domain of " + word);
                 }
                 int alias = text.isKeyword(index + 1, "as") ? index + 2 : index + 1;
                 boolean renamesColumns = text.at(alias).isIdentifier()

@@ -3,11 +3,8 @@ package io.tidewater.companion.schema;
 import static io.tidewater.pgsql.lexer.Quoting.identifier;
 
 import com.google.common.base.Strings;
-import io.tidewater.dialect.type.SqlTypes;
 import io.tidewater.pgsql.lexer.Lexer;
-import io.tidewater.pgsql.lexer.Quoting;
 import io.tidewater.pgsql.lexer.Token;
-import io.tidewater.pgsql.lexer.TypeName;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
@@ -53,61 +50,6 @@ public record SqlText(String sql, List<Token> tokens) {
         return at(index - 1).isSymbol(".") && at(index - 2).isIdentifier()
                 ? Optional.of(at(index - 2).text())
                 : Optional.empty();
-    }
-
-    /** Whether a name stands where a cast, a row's literal, a result, a column or a variable of PL/pgSQL has its type. */
-    boolean mayBeType(int index) {
-        int start = qualifier(index).isPresent() ? index - 2 : index;
-        Token next = at(index + 1);
-        return at(start - 1).isSymbol("::")
-                || next.isSymbol("%")
-                || (isKeyword(start - 1, "as")
-                        && (next.isSymbol(")") || next.isSymbol("[") || isKeyword(index + 1, "array")))
-                || ((followsVariable(start)
-                                || followsColumn(start)
-                                || followsAlteredColumn(start)
-                                || (next.kind() == Token.Kind.STRING
-                                        && next.text().stripLeading().startsWith("("))
-                                || isKeyword(start - 1, "returning"))
-                        && (start < index || !isBuiltIn(index)));
-    }
-
-    private boolean isBuiltIn(int type) {
-        return isKeyword(type, "record", "refcursor", "cursor", "alias", "constant")
-                || SqlTypes.find(new TypeName(null, at(type).text(), List.of(), List.of(), false))
-                        .isPresent();
-    }
-
-    private boolean followsVariable(int index) {
-        int variable = index - (isKeyword(index - 1, "constant") ? 2 : 1);
-        return at(variable).isIdentifier()
-                && (at(variable - 1).isSymbol(";") || isKeyword(variable - 1, "declare"))
-                && words().filter(word -> word < index && isKeyword(word, "declare", "begin")).max().stream()
-                        .anyMatch(section -> isKeyword(section, "declare"));
-    }
-
-    /** As in {@code AS x(a t, b t)}. */
-    private boolean followsColumn(int index) {
-        int open = index - 2;
-        for (int depth = 0; open >= 0 && (depth > 0 || !at(open).isSymbol("(")); open--) {
-            depth += at(open).isSymbol(")") ? 1 : at(open).isSymbol("(") ? -1 : 0;
-        }
-        return (at(index - 2).isSymbol("(") || at(index - 2).isSymbol(","))
-                && isName(index - 1)
-                && isName(open + 1)
-                && (isKeyword(open - 1, "as") || isName(open - 1));
-    }
-
-    /** As in {@code ADD c t} and {@code ALTER c TYPE t}. */
-    private boolean followsAlteredColumn(int index) {
-        return (isKeyword(index - 1, "type") || isKeyword(index - 2, "add", "column", "exists"))
-                && words().anyMatch(word -> isKeyword(word, "alter"));
-    }
-
-    private boolean isName(int index) {
-        return at(index).isIdentifier()
-                && !(at(index).kind() == Token.Kind.WORD
-                        && Quoting.isReserved(at(index).text()));
     }
 
     public boolean isCall(int index) {

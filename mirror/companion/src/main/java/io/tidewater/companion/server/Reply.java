@@ -11,6 +11,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 
 /**
@@ -26,6 +28,9 @@ public record Reply(
     /** Gathers one from its messages. */
     static final class Reader {
         private static final int MAX_NOTICE_BYTES = 1 << 20;
+
+        /** It is the outermost entry, and may quote a line that has line breaks. */
+        private static final Pattern PLACE_IN_COPY = Pattern.compile("(?m)^COPY .+?, line \\d+(?s:.*)");
 
         private final List<Integer> parameterTypes = new ArrayList<>();
         private final List<PgException> notices = new ArrayList<>();
@@ -72,7 +77,7 @@ public record Reply(
             return new Column(name, body.getInt(start + 6), body.getInt(start + 12));
         }
 
-        /** An error or a notice. Its context is left out, since that quotes functions' bodies. */
+        /** An error or a notice. Of its context only the place in the data of a COPY stays, since the rest quotes functions' bodies. */
         static PgException report(Wire.Message message) {
             Map<Character, String> fields = new HashMap<>();
             for (String field = message.string(); !field.isEmpty(); field = message.string()) {
@@ -80,6 +85,10 @@ public record Reply(
             }
             PgException report = PgException.relayed(
                     requireNonNull(fields.get('C')), requireNonNull(fields.get('M')), fields.get('D'), fields.get('H'));
+            Matcher place = PLACE_IN_COPY.matcher(fields.getOrDefault('W', ""));
+            if (place.find()) {
+                report = report.withContext(place.group());
+            }
             return fields.containsKey('P') ? report.at(Integer.parseInt(fields.get('P')) - 1) : report;
         }
 

@@ -158,7 +158,7 @@ public final class Server implements AutoCloseable {
                                     + literal(name))
                             .getFirst(),
                     Set.copyOf(inside.column("TABLE brought")),
-                    new Equipment(Attributes.of(inside.run(Equipment.QUERY_OF_COMPANION).stream()
+                    new Equipment(Attributes.of(inside.run(Equipment.QUERY_WITH_FILES).stream()
                             .collect(Collectors.toMap(List::getFirst, List::getLast)))));
         } catch (PgException e) {
             drop(name, () -> {});

@@ -76,7 +76,8 @@ SET
 DECLARE value text := pg_own_setting('mirror.settings')::jsonb ->> lower(name COLLATE "C");
 BEGIN
   IF lower(name COLLATE "C") = 'search_path' AND pg_own_setting('mirror.own_path', true) = 'on'
-    OR value IS NULL AND (pg_own_setting('mirror.refused')::jsonb ? lower(name COLLATE "C") OR (strpos(name COLLATE "C", '.') = 0 AND pg_own_setting(name, true) IS NOT NULL)) THEN
+    OR value IS NULL AND (pg_own_setting('mirror.refused')::jsonb ? lower(name COLLATE "C") OR (strpos(name COLLATE "C", '.') = 0 AND pg_own_setting(name, true) IS NOT NULL)
+      OR NOT nullif(pg_own_setting('mirror.missing'), '')::jsonb ? lower(name COLLATE "C")) THEN
     RAISE feature_not_supported USING MESSAGE = format('the value that the setting %s has at the source is unknown here', name);
   END IF;
   IF value IS NULL AND NOT missing_ok THEN RAISE undefined_object USING MESSAGE = format('unrecognized configuration parameter "%s"', name); END IF;
@@ -100,14 +101,10 @@ CREATE FUNCTION catches () RETURNS boolean IMMUTABLE SECURITY DEFINER RETURN coa
 
 -- Only a constant narrows a scan, but the planner computes constants even in branches that no row takes, where the source would not.
 -- So a setting is none while it lacks an expected value, nor where a handler could take that error for its own.
-CREATE FUNCTION pg_catalog."compared setting" (name text, missing_ok boolean DEFAULT false) RETURNS text STABLE RETURN CASE
-  WHEN is_expected (name, missing_ok) THEN constant_setting (name, missing_ok)
-  ELSE stable_setting (name, missing_ok)
-END;
-
 CREATE FUNCTION pg_catalog.current_setting (name text, missing_ok boolean DEFAULT false) RETURNS text STABLE RETURN CASE
-  WHEN catches () THEN stable_setting (name, missing_ok)
-  ELSE "compared setting" (name, missing_ok)
+  WHEN NOT catches ()
+  AND is_expected (name, missing_ok) THEN constant_setting (name, missing_ok)
+  ELSE stable_setting (name, missing_ok)
 END;
 
 DO $$
@@ -143,6 +140,22 @@ FROM
 
 GRANT
 EXECUTE ON FUNCTION add_key TO "tidewater declarer";
+
+-- PostgreSQL then fails wherever it would use the type or its arrays, and still finds them by their names.
+CREATE FUNCTION make_shell (type regtype) RETURNS void LANGUAGE sql SECURITY DEFINER
+SET
+  search_path = pg_catalog,
+  pg_temp AS $$
+  UPDATE pg_type SET typisdefined = false WHERE type IN (oid, typelem)
+$$;
+
+REVOKE
+EXECUTE ON FUNCTION make_shell
+FROM
+  PUBLIC;
+
+GRANT
+EXECUTE ON FUNCTION make_shell TO "tidewater declarer";
 
 -- Frees a name. What a temporary object depends on is renamed in place of being dropped, and can no longer be read or called.
 CREATE FUNCTION retire (kind text, schema name, name name, scanned name) RETURNS void LANGUAGE plpgsql AS $$

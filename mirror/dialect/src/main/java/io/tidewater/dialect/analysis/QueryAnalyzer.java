@@ -1,5 +1,7 @@
 package io.tidewater.dialect.analysis;
 
+import com.google.common.collect.Lists;
+import com.google.common.collect.Streams;
 import io.tidewater.dialect.analysis.expression.ExpressionAnalyzer;
 import io.tidewater.dialect.analysis.scope.Folding;
 import io.tidewater.dialect.analysis.scope.FromNamespace;
@@ -167,8 +169,51 @@ public final class QueryAnalyzer {
     }
 
     private Input combine(Query.Combination combination, Scope scope) {
-        Rows left = analyze(combination.left(), scope);
-        Rows right = analyze(combination.right(), scope);
+        List<Query> arms = combination.arms();
+        Input combined = combine(combination, analyze(arms.getFirst(), scope), analyze(arms.get(1), scope));
+        // PostgreSQL settles the types from left to right. Arms that change none can be joined in any grouping.
+        List<Rows> fitting = new ArrayList<>();
+        for (Query query : arms.subList(2, arms.size())) {
+            Rows arm = analyze(query, scope);
+            List<Expr> settled = asRows(combined).values();
+            if (commonTypes(SetOperator.UNION.name(), List.of(settled, arm.values()))
+                    .equals(Lists.transform(settled, Expr::type))) {
+                fitting.add(withTypesOf(settled, arm));
+            } else {
+                combined = combine(combination, asRows(extended(combination, combined, fitting)), arm);
+                fitting.clear();
+            }
+        }
+        return extended(combination, combined, fitting);
+    }
+
+    private Rows withTypesOf(List<Expr> model, Rows arm) {
+        List<NamedValue> columns = Streams.zip(
+                        arm.columns().stream(),
+                        model.stream(),
+                        (column, settled) ->
+                                column.with(Casts.toExactly(analysis.functions, column.value(), settled.type())))
+                .toList();
+        return new Rows(arm.select(), columns, arm.sequence());
+    }
+
+    private Input extended(Query.Combination union, Input first, List<Rows> arms) {
+        return arms.isEmpty() ? first : combine(union, asRows(first), balanced(arms));
+    }
+
+    /** Their UNION ALL, which nests only as deep as the logarithm of their number. */
+    private Rows balanced(List<Rows> arms) {
+        int half = (arms.size() + 1) / 2;
+        return arms.size() == 1
+                ? arms.getFirst()
+                : asRows(unionAll(balanced(arms.subList(0, half)), balanced(arms.subList(half, arms.size()))));
+    }
+
+    private static Rows asRows(Input combined) {
+        return Rows.of(combined.plan(), List.of(), combined.names().columns());
+    }
+
+    private Input combine(Query.Combination combination, Rows left, Rows right) {
         SetOperator operator = combination.operator();
         List<Slot> slots = commonSlots(operator.name(), List.of(left.values(), right.values()));
         if (operator != SetOperator.UNION) {

@@ -7,6 +7,7 @@ import io.tidewater.dialect.type.SqlType;
 import io.tidewater.dialect.value.QuotedNames;
 import io.tidewater.pgsql.PgException;
 import io.tidewater.pgsql.codec.DateStyle;
+import io.tidewater.pgsql.codec.Floats;
 import io.tidewater.pgsql.codec.InputStyle;
 import io.tidewater.pgsql.codec.Interval;
 import io.tidewater.pgsql.codec.IntervalStyle;
@@ -39,6 +40,11 @@ public final class ConventionRules {
         table.scalar("#print_interval(interval, text) text")
                 .java((Interval span, String style) ->
                         IntervalStyle.named(style).print(span));
+        table.scalar("#round_floats(text, int4, text) text")
+                .java((String text, Long extra, String type) ->
+                        Floats.rounded(PgType.valueOf(type), text, extra.intValue()));
+        table.scalar("#unrounded(text, int4, text) text")
+                .java((String text, Long extra, String type) -> unrounded(text, extra.intValue(), type));
         table.scalar("#respell_dates(text, text) text")
                 .java((String text, String order) -> new InputStyle(
                                 DateStyle.Order.valueOf(order), IntervalStyle.POSTGRES)
@@ -51,9 +57,7 @@ public final class ConventionRules {
     public static void checkStatement(Conventions conventions, String sql) {
         conventions.dependOn(Convention.TIME_ZONE);
         conventions.dependOn(Convention.ZONE_ABBREVIATIONS);
-        if (Convention.UNKNOWN.equals(conventions.unfollowed().get(Convention.DATE_STYLE))) {
-            conventions.dependOn(Convention.DATE_STYLE);
-        }
+        conventions.requireKnown(Convention.DATE_STYLE);
         checkText(conventions, sql);
     }
 
@@ -125,7 +129,7 @@ public final class ConventionRules {
         switch (scalar.kind()) {
             case DATE, TIMESTAMP, TIMESTAMPTZ -> conventions.dependOn(Convention.DATE_STYLE);
             case INTERVAL -> conventions.dependOn(Convention.INTERVAL_STYLE);
-            case FLOAT4, FLOAT8 -> conventions.dependOn(Convention.FLOAT_DIGITS);
+            case FLOAT4, FLOAT8 -> conventions.requireKnown(Convention.FLOAT_DIGITS);
             case BYTEA -> conventions.dependOn(Convention.BYTEA_OUTPUT);
             case OPAQUE -> checkStoredText(conventions, scalar);
             default -> {}
@@ -139,11 +143,12 @@ public final class ConventionRules {
             checkMoney(conventions);
         } else if (DATED_RANGE.matcher(name).matches()) {
             conventions.dependOn(Convention.DATE_STYLE);
-        } else if (name.matches("point|line|lseg|box|path|polygon|circle")) {
-            conventions.dependOn(Convention.FLOAT_DIGITS);
-        } else if (type.identity() instanceof UserType && !PLAIN_TEXTS.contains(name)) {
-            List.of(Convention.DATE_STYLE, Convention.FLOAT_DIGITS, Convention.BYTEA_OUTPUT)
-                    .forEach(conventions::dependOn);
+        } else if (Floats.within(type.identity()).isPresent()) {
+            conventions.requireKnown(Convention.FLOAT_DIGITS);
+        } else if (hasUnknownParts(type)) {
+            conventions.dependOn(Convention.DATE_STYLE);
+            conventions.requireKnown(Convention.FLOAT_DIGITS);
+            conventions.dependOn(Convention.BYTEA_OUTPUT);
             if (conventions.times().style().intervals() != IntervalStyle.POSTGRES) {
                 throw PgException.unsupported("showing a value of type " + type + " under this IntervalStyle")
                         .withHint("SET IntervalStyle = postgres.");
@@ -151,16 +156,48 @@ public final class ConventionRules {
         }
     }
 
-    static boolean quotesAll(Conventions conventions) {
-        if (Convention.UNKNOWN.equals(conventions.unfollowed().get(Convention.QUOTE_ALL))) {
-            conventions.dependOn(Convention.QUOTE_ALL);
+    private static boolean hasUnknownParts(SqlType type) {
+        return type.is(Kind.OPAQUE)
+                && type.identity() instanceof UserType user
+                && !PLAIN_TEXTS.contains(user.typeName());
+    }
+
+    /** The exact text of a value that is neither an array nor a row, as the session's {@code extra_float_digits} has it. */
+    static Expr withFloatDigits(Functions functions, Expr text, SqlType type) {
+        int extra = functions.conventions().extraFloatDigits();
+        if (extra >= Floats.EXACT) {
+            return text;
+        } else if (hasUnknownParts(type)) {
+            return functions.call(
+                    "#unrounded",
+                    text,
+                    Expr.integer(extra),
+                    Expr.text(type.identity().typeName()));
         }
+        return Floats.within(type.identity())
+                .map(floats -> functions.call("#round_floats", text, Expr.integer(extra), Expr.text(floats.name())))
+                .orElse(text);
+    }
+
+    /** Which of its numbers are floats is not known. pgvector's types print exactly under all settings, and never as a row does. */
+    private static String unrounded(String text, int extraDigits, String type) {
+        if ((text.startsWith("(") || !type.matches("vector|halfvec|sparsevec")) && Floats.mayRound(text, extraDigits)) {
+            throw PgException.unsupported("rounding the floats inside a value of type " + type)
+                    .withHint("SET extra_float_digits = 1.");
+        }
+        return text;
+    }
+
+    static boolean quotesAll(Conventions conventions) {
+        conventions.requireKnown(Convention.QUOTE_ALL);
         return conventions.unfollowed().containsKey(Convention.QUOTE_ALL);
     }
 
     /** Whether the stored text of a value is not what the session should see. */
     static boolean restyles(Conventions conventions, SqlType type) {
-        return type.scalar().is(Kind.INTERVAL) && conventions.times().style().intervals() != IntervalStyle.POSTGRES;
+        return type.scalar().is(Kind.INTERVAL)
+                ? conventions.times().style().intervals() != IntervalStyle.POSTGRES
+                : hasUnknownParts(type.scalar()) && conventions.extraFloatDigits() < Floats.EXACT;
     }
 
     static void checkReading(Conventions conventions, SqlType type) {

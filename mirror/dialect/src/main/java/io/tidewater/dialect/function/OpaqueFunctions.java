@@ -73,6 +73,7 @@ final class OpaqueFunctions {
         table.scalar("#bits_to_int8(text, int4) int8")
                 .java((String text, Long length) -> bits(text, length, Long.SIZE));
         networks(table);
+        LogAddresses.define(table);
     }
 
     private static void networks(FunctionTable table) {
@@ -109,6 +110,8 @@ final class OpaqueFunctions {
         if (type == PrintedType.INET || type == PrintedType.CIDR) {
             return functions.call("#inet_key", value);
 
+        } else if (type == PrintedType.PG_LSN) {
+            return functions.call("#pg_lsn_key", value);
         } else if (ORDERED_AS_TEXT.contains(type) || (!ordered && EQUAL_AS_TEXT.contains(type))) {
             return value;
         }

@@ -57,7 +57,7 @@ final class SystemFunctions {
 
         table.scalar("format_type(oid, int4)").as("""
         CASE WHEN $1 = 0 THEN '-'
-            WHEN $1 IS NOT NULL THEN coalesce("#as_printed"(coalesce("#type_name"($1, coalesce($2, -1)), "#user_types"() ->> $1::text)), '???') END""");
+            WHEN $1 IS NOT NULL THEN coalesce("#as_printed"(coalesce("#type_name"($1, coalesce($2, -1)), "#user_types"() ->> ($1::text || '/' || $2::text), "#user_types"() ->> $1::text)), '???') END""");
         table.scalar("#type_name(oid, int4) text")
                 .java((Long oid, Long modifier) -> SqlTypes.find(oid.intValue())
                         .map(type -> SqlTypes.format(type, modifier.intValue()))

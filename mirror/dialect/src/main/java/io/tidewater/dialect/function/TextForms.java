@@ -14,6 +14,7 @@ import io.tidewater.dialect.type.Kind;
 import io.tidewater.dialect.type.SqlType;
 import io.tidewater.dialect.value.ValueText;
 import io.tidewater.pgsql.PgException;
+import io.tidewater.pgsql.codec.Floats;
 import io.tidewater.pgsql.codec.IntervalStyle;
 import io.tidewater.pgsql.lexer.Numerals;
 import io.tidewater.pgsql.type.PgType;
@@ -72,7 +73,9 @@ public final class TextForms {
         if (value.isCallOf(DECODED) && !ConventionRules.restyles(functions.conventions(), value.type())) {
             return value.children().getLast();
         }
-        return value.type().travelsAsText() ? print(functions, value) : value;
+        // The protocol rounds these itself, since their binary forms stay exact.
+        boolean exactly = Floats.within(value.type().scalar().identity()).isPresent();
+        return value.type().travelsAsText() ? print(functions, value, exactly) : value;
     }
 
     /** A quoted literal. A bad one fails at once, as in PostgreSQL. */
@@ -191,6 +194,10 @@ public final class TextForms {
 
     /** What the type's output function gives, as text. */
     public static Expr print(Functions functions, Expr value) {
+        return print(functions, value, false);
+    }
+
+    private static Expr print(Functions functions, Expr value, boolean exactly) {
         SqlType type = value.type();
         ConventionRules.checkPrinting(functions.conventions(), type);
         if (type.is(Kind.INTERVAL) && ConventionRules.restyles(functions.conventions(), type)) {
@@ -206,12 +213,13 @@ public final class TextForms {
                 if (fromZero.isPresent()) {
                     yield Core.when(
                             fromZero.get(),
-                            print(functions, ArrayFunctions.startingAt(SqlType.Start.ZERO, value)),
-                            print(functions, ArrayFunctions.startingAt(SqlType.Start.ONE, value)));
+                            print(functions, ArrayFunctions.startingAt(SqlType.Start.ZERO, value), exactly),
+                            print(functions, ArrayFunctions.startingAt(SqlType.Start.ONE, value), exactly));
                 }
                 Expr texts = Core.relabel(
                         Expr.Each.of(
-                                ArrayFunctions.withKnownStart(functions, value), element -> print(functions, element)),
+                                ArrayFunctions.withKnownStart(functions, value),
+                                element -> print(functions, element, exactly)),
                         SqlType.TEXT.array());
                 if (type.isVector()) {
                     yield functions.call("#print_vector", texts);
@@ -231,10 +239,12 @@ public final class TextForms {
                 yield Core.ifPresent(value, Derivation.of(SqlType.TEXT).mark(printed));
             }
             case TIMESTAMPTZ -> functions.call("#print", value, functions.zone());
-            default ->
-                type.engineName().equals("VARCHAR")
+            default -> {
+                Expr exact = type.engineName().equals("VARCHAR")
                         ? Core.relabel(value, SqlType.TEXT)
                         : functions.call("#print", value);
+                yield exactly ? exact : ConventionRules.withFloatDigits(functions, exact, type);
+            }
         };
     }
 

@@ -53,7 +53,19 @@ public record Query(
 
     public record Values(List<List<Node>> rows) implements Body {}
 
-    public record Combination(SetOperator operator, boolean all, Query left, Query right) implements Body {}
+    /** @param arms two, or more for a chain of equal unions, which would otherwise nest as deep as it is long */
+    public record Combination(SetOperator operator, boolean all, List<Query> arms) implements Body {
+        /** All but the last arm. */
+        public Query left() {
+            return arms.size() == 2
+                    ? arms.getFirst()
+                    : of(new Combination(operator, all, arms.subList(0, arms.size() - 1)));
+        }
+
+        public Query right() {
+            return arms.getLast();
+        }
+    }
 
     /** A query in parentheses that has clauses of its own. */
     public record Nested(Query query) implements Body {}

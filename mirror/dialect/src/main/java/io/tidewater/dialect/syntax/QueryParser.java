@@ -8,6 +8,7 @@ import io.tidewater.pgsql.PgException;
 import io.tidewater.pgsql.SqlState;
 import io.tidewater.pgsql.lexer.Token;
 import io.tidewater.pgsql.lexer.TokenCursor;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -160,9 +161,20 @@ final class QueryParser {
         for (var operator = parser.accept(operators); operator.isPresent(); operator = parser.accept(operators)) {
             parser.deepen();
             boolean all = !in().acceptKeyword("distinct") && in().acceptKeyword("all");
-            left = Query.of(new Query.Combination(operator.get(), all, left, operand.get()));
+            List<Query> arms = new ArrayList<>(List.of(left));
+            do {
+                arms.add(parser.nested(operand));
+            } while (operator.get() == SetOperator.UNION && acceptUnion(all));
+            left = Query.of(new Query.Combination(operator.get(), all, List.copyOf(arms)));
         }
         return left;
+    }
+
+    private boolean acceptUnion(boolean all) {
+        return all
+                ? in().acceptKeywords("union", "all")
+                : in().acceptKeywords("union", "distinct")
+                        || (!in().peek(1).isKeyword("all") && in().acceptKeyword("union"));
     }
 
     private Query primary() {

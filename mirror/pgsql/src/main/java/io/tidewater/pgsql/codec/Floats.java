@@ -4,17 +4,28 @@ import com.google.common.base.Ascii;
 import io.tidewater.pgsql.PgException;
 import io.tidewater.pgsql.SqlState;
 import io.tidewater.pgsql.type.PgType;
+import io.tidewater.pgsql.type.PrintedType;
+import io.tidewater.pgsql.type.TypeIdentity;
 import java.math.BigDecimal;
 import java.math.MathContext;
 import java.math.RoundingMode;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /** real and double precision. A real is handled as the double that equals it. */
 public final class Floats {
+    /** From this {@code extra_float_digits} on, a float prints exactly. */
+    public static final int EXACT = 1;
+
     private static final Pattern DECIMAL = Pattern.compile("[+-]?(\\d++\\.?+\\d*+|\\.\\d++)(?:[eE][+-]?\\d++)?");
+    private static final Pattern AMONG_OTHER_TEXT =
+            Pattern.compile("(?<![\\w.:])\\d++(?:\\.\\d++)?+(?:e[+-]\\d++)?+(?![\\w.])");
+    private static final Set<String> GEOMETRIC = Set.of("point", "line", "lseg", "box", "path", "polygon", "circle");
     private static final BigDecimal HALF = new BigDecimal("0.5");
 
     private Floats() {}
@@ -64,10 +75,63 @@ public final class Floats {
         }
         boolean javaAgrees =
                 real ? size >= Float.MIN_NORMAL && size < 0x1p24 : size >= Double.MIN_NORMAL && size < 0x1p53;
-        BigDecimal decimal = (javaAgrees ? new BigDecimal(text).abs() : shortest(real, size)).stripTrailingZeros();
-        String sign = value < 0 ? "-" : "";
+        return laidOut(value < 0, javaAgrees ? new BigDecimal(text).abs() : shortest(real, size), digits(type));
+    }
+
+    /** As it prints under this {@code extra_float_digits}. */
+    public static String format(PgType type, double value, int extraDigits) {
+        if (extraDigits >= EXACT || !Double.isFinite(value) || value == 0) {
+            return format(type, value);
+        }
+        int digits = Math.max(1, digits(type) + extraDigits);
+        return laidOut(
+                value < 0,
+                new BigDecimal(Math.abs(value)).round(new MathContext(digits, RoundingMode.HALF_EVEN)),
+                digits);
+    }
+
+    /** The same for an exact text whose only numbers are floats of one type, as an array's or a point's. */
+    public static String rounded(PgType type, String text, int extraDigits) {
+        int values = text.indexOf('=') + 1; // An array may begin with its bounds.
+        return text.substring(0, values)
+                + AMONG_OTHER_TEXT
+                        .matcher(text.substring(values))
+                        .replaceAll(number -> format(type, read(type, number.group()), extraDigits));
+    }
+
+    /** Whether a text holds what may be an exact float, and would print otherwise under this {@code extra_float_digits}. */
+    public static boolean mayRound(String text, int extraDigits) {
+        return AMONG_OTHER_TEXT
+                .matcher(text)
+                .results()
+                .map(MatchResult::group)
+                .anyMatch(number -> Stream.of(PgType.FLOAT4, PgType.FLOAT8)
+                        .anyMatch(type -> number.equals(format(type, read(type, number)))
+                                && !number.equals(format(type, read(type, number), extraDigits))));
+    }
+
+    /** The type of all the numbers in the text of an array of floats, or of a geometric value or array. */
+    public static Optional<PgType> within(TypeIdentity element) {
+        if (element instanceof PgType type) {
+            return Optional.of(type).filter(PgType::isFloat);
+        }
+        return Optional.of(PgType.FLOAT8)
+                .filter(_ -> element instanceof PrintedType && GEOMETRIC.contains(element.typeName()));
+    }
+
+    private static double read(PgType type, String number) {
+        return type == PgType.FLOAT4 ? Float.parseFloat(number) : Double.parseDouble(number);
+    }
+
+    private static int digits(PgType type) {
+        return type == PgType.FLOAT4 ? 6 : 15;
+    }
+
+    private static String laidOut(boolean negative, BigDecimal size, int mostWholeDigits) {
+        BigDecimal decimal = size.stripTrailingZeros();
+        String sign = negative ? "-" : "";
         int exponent = decimal.precision() - decimal.scale() - 1;
-        if (exponent >= -4 && exponent < (real ? 6 : 15)) {
+        if (exponent >= -4 && exponent < mostWholeDigits) {
             return sign + decimal.toPlainString();
         }
         return sign

@@ -23,6 +23,7 @@ public abstract class RowEncoder implements RowWriter {
     private final boolean[] binary;
     private final ZoneId zone;
     private final Datum parsed = new Datum();
+    private int extraFloatDigits = Floats.EXACT;
     private int column;
     private int cellStart;
 
@@ -32,6 +33,11 @@ public abstract class RowEncoder implements RowWriter {
         this.binary = binary;
         this.zone = zone.normalized();
         this.out = out;
+    }
+
+    /** Takes a client's {@code extra_float_digits}, which only the text forms of values follow. */
+    public final void printFloatsWith(int extraDigits) {
+        extraFloatDigits = extraDigits;
     }
 
     protected abstract void beforeCell(int index);
@@ -76,6 +82,9 @@ public abstract class RowEncoder implements RowWriter {
     }
 
     private void end() {
+        if (extraFloatDigits < Floats.EXACT && !binary[column]) {
+            roundCell();
+        }
         afterCell(column++, cellStart);
     }
 
@@ -160,7 +169,19 @@ public abstract class RowEncoder implements RowWriter {
     public final void writePrinted(byte[] text, int offset, int length) {
         begin();
         out.put(text, offset, length);
-        end();
+        afterCell(column++, cellStart);
+    }
+
+    private void roundCell() {
+        PgType base = types[column].base();
+        Field.Printed printed = fields.get(column).printed();
+        Floats.within(printed != null ? printed.type() : base.isArray() ? base.element() : base)
+                .ifPresent(type -> {
+                    out.needBeside((long) Output.COPIES_TO_CONVERT * (out.size() - cellStart));
+                    var exact = new String(out.array(), cellStart, out.size() - cellStart, StandardCharsets.US_ASCII);
+                    out.truncate(cellStart);
+                    out.putAscii(Floats.rounded(type, exact, extraFloatDigits));
+                });
     }
 
     private void beginAs(PgType expected) {

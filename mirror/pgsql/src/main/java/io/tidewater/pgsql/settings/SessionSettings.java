@@ -150,6 +150,7 @@ public final class SessionSettings {
             ZoneDatabase zones,
             ZoneId zone,
             InputStyle inputStyle,
+            int extraFloatDigits,
             Duration statementTimeout,
             Duration idleInTransactionTimeout,
             TransactionMode defaultMode) {
@@ -176,6 +177,7 @@ public final class SessionSettings {
                             dateStyle(values).order(),
                             IntervalStyle.named(known.apply("intervalstyle", "postgres")),
                             OwnAbbreviations.ofSetting(known.apply("timezone", "UTC"))),
+                    Integer.parseInt(known.apply("extra_float_digits", "1")),
                     SettingValues.parseDuration(get.apply("statement_timeout")),
                     SettingValues.parseDuration(get.apply("idle_in_transaction_session_timeout")),
                     new TransactionMode(
@@ -223,6 +225,11 @@ public final class SessionSettings {
     /** Whether the client has chosen its value. */
     public boolean isGiven(String name) {
         return custom.given().containsKey(key(name)) || state.given.containsKey(key(name)) || isOfStartup(name);
+    }
+
+    /** Whether RESET gives it a value. */
+    public boolean hasDefault(String name) {
+        return defaults.containsKey(key(name));
     }
 
     /** The mode of a transaction that began under these values. An isolation that is not known keeps its snapshot. */

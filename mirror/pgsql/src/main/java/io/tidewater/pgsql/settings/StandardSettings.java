@@ -61,6 +61,7 @@ final class StandardSettings {
             SettingDefinition.duration("lock_timeout", Duration.ZERO),
             SettingDefinition.duration("idle_in_transaction_session_timeout", Duration.ZERO),
             only("idle_session_timeout", "0", "0"),
+            only("transaction_timeout", "0", "0"),
             // Accepted because no answer depends on them.
             SettingDefinition.bool("default_transaction_deferrable", false),
             SettingDefinition.bool("escape_string_warning", true),

@@ -218,6 +218,7 @@ final class MessageWriter {
         putField(to, 'D', report.detail());
         putField(to, 'H', report.hint());
         putField(to, 'P', report.position() > 0 ? Integer.toString(report.position()) : null);
+        putField(to, 'W', report.context());
         // Drivers prepare a statement anew when they see this routine's name.
         putField(to, 'R', report.getMessage().equals(Portal.RESULT_TYPE_CHANGED) ? "RevalidateCachedQuery" : null);
         to.put(0);

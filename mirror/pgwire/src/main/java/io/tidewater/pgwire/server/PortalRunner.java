@@ -4,6 +4,7 @@ import io.tidewater.pgsql.PgException;
 import io.tidewater.pgsql.SqlState;
 import io.tidewater.pgsql.codec.Buffer;
 import io.tidewater.pgsql.codec.ClientEncoding;
+import io.tidewater.pgsql.codec.RowEncoder;
 import io.tidewater.pgsql.copy.CopyOptions;
 import io.tidewater.pgsql.copy.CopyReader;
 import io.tidewater.pgsql.copy.CopyWriter;
@@ -143,17 +144,22 @@ final class PortalRunner {
         rows.resume();
         ZoneId zone = client.settings().zone();
         ClientEncoding encoding = client.encoding();
-        long sent = new RowSender(
-                        client,
-                        out,
-                        'D',
-                        to -> new DataRowWriter(portal.fields(), portal.binaryColumns(), zone, encoding, to))
+        long sent = sender('D', to -> new DataRowWriter(portal.fields(), portal.binaryColumns(), zone, encoding, to))
                 .send(rows, limit);
         if (sent == limit) {
             out.send(MessageWriter.PORTAL_SUSPENDED);
             return null;
         }
         return rows.done(sent);
+    }
+
+    private RowSender sender(char messageType, Function<Buffer, RowEncoder> encoders) {
+        int extraDigits = client.settings().state().extraFloatDigits();
+        return new RowSender(client, out, messageType, to -> {
+            RowEncoder encoder = encoders.apply(to);
+            encoder.printFloatsWith(extraDigits);
+            return encoder;
+        });
     }
 
     private Result.Done copyOut(Result.CopyOut copy) throws IOException {
@@ -167,7 +173,7 @@ final class PortalRunner {
             writers.apply(out.buffer).writeHeader();
             out.end();
         }
-        long sent = new RowSender(client, out, 'd', writers::apply).send(copy.rows(), Long.MAX_VALUE);
+        long sent = sender('d', writers::apply).send(copy.rows(), Long.MAX_VALUE);
 
         out.send(MessageWriter.COPY_DONE);
         return new Result.Done("COPY", sent);

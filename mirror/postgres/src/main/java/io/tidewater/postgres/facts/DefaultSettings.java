@@ -2,10 +2,12 @@ package io.tidewater.postgres.facts;
 
 import com.google.common.base.Ascii;
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Sets;
 import io.tidewater.pgsql.settings.Convention;
 import io.tidewater.postgres.connection.BareConnection;
 import io.tidewater.postgres.connection.SourceConnection;
 import io.tidewater.postgres.connection.SourceUrl;
+import io.tidewater.table.schema.AskedSettings;
 import io.tidewater.table.schema.Attributes;
 import io.tidewater.table.schema.Equipment;
 import io.tidewater.table.schema.SessionDefaults;
@@ -87,14 +89,14 @@ final class DefaultSettings implements Fact {
     }
 
     private final SourceUrl url;
-    private final EquipmentWatch equipped;
+    private final Fact equipmentAlone = new PolledFact(Equipment.TOPIC, Equipment.QUERY);
+    private final Fact equipmentWithFiles = new PolledFact(Equipment.TOPIC, Equipment.QUERY_WITH_FILES);
     private final NamedSettings named = new NamedSettings();
     private @Nullable Version version;
     private Attributes defaults = Attributes.NONE;
 
     DefaultSettings(SourceUrl url) {
         this.url = url;
-        equipped = new EquipmentWatch(url);
     }
 
     @Override
@@ -106,7 +108,7 @@ final class DefaultSettings implements Fact {
     public Attributes read(SourceConnection link) {
         List<Assignment> overrides =
                 link.query(OVERRIDES, row -> new Assignment(row.getString(1), row.getString(2), row.getString(3)));
-        Attributes equipment = equipped.read(link);
+        Attributes equipment = (link.test(Equipment.READS_FILES) ? equipmentWithFiles : equipmentAlone).read(link);
         Set<String> names = named.names(link);
         Version now = link.one(
                 """
@@ -117,6 +119,7 @@ final class DefaultSettings implements Fact {
             return defaults;
         }
         Map<String, String> server = guess(link, now);
+        Set<String> asked = Set.of();
         try {
             BareConnection.query(url, link, OF_SERVER).stream()
                     .filter(row -> !OVERRIDING_SOURCES.contains(row.get(1)) && !now.hides(row.getFirst()))
@@ -125,6 +128,7 @@ final class DefaultSettings implements Fact {
                 BareConnection.query(url, link, NamedSettings.query(names))
                         .forEach(row -> server.putIfAbsent(row.getFirst(), row.getLast()));
             }
+            asked = Sets.difference(names, NamedSettings.overridden(link));
             version = now;
         } catch (IOException | SQLException e) {
             LOG.warn("The server's default settings could not be read: {}", e.toString());
@@ -141,7 +145,8 @@ final class DefaultSettings implements Fact {
         defaults = new SessionDefaults(now.owner(), server, database, roles)
                 .toTopic()
                 .withTopic(SourceServer.TOPIC, server(link))
-                .withTopic(Equipment.TOPIC, equipment);
+                .withTopic(Equipment.TOPIC, equipment)
+                .withTopic(AskedSettings.TOPIC, now.readsFiles() ? Attributes.NONE : AskedSettings.toTopic(asked));
         return defaults;
     }
 
@@ -149,7 +154,8 @@ final class DefaultSettings implements Fact {
     private static Attributes server(SourceConnection link) {
         return Attributes.of(link.query("""
                     SELECT key, value FROM pg_database d, json_each_text(json_build_object(
-                      'version', current_setting('server_version_num')::int / 10000, 'provider', datlocprovider, 'collate', datcollate,
+                      'version', current_setting('server_version_num')::int / 10000, 'release', current_setting('server_version_num'),
+                      'provider', datlocprovider, 'collate', datcollate,
                       'ctype', datctype, 'locale', coalesce(to_json(d) ->> 'datlocale', to_json(d) ->> 'daticulocale', ''),
                       'encoding', pg_encoding_to_char(encoding), 'database', datname))
                     WHERE datname = current_database()""", row -> Map.entry(row.getString(1), row.getString(2))).stream()

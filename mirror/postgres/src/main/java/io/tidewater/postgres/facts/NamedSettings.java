@@ -36,6 +36,12 @@ final class NamedSettings {
                     CONSTANTS.formatted("strpos(tree, ' 46 ') > 0", "'46' = ANY (codes)"),
                     CONSTANTS.formatted("true", "true"));
 
+    /** The names that the database or the mirror's role sets. Its connections tell nothing of the server's values for those. */
+    private static final String OVERRIDDEN = """
+            SELECT lower(option_name COLLATE "C") FROM pg_db_role_setting, pg_options_to_table(setconfig)
+            WHERE setrole IN (0, (SELECT oid FROM pg_roles WHERE rolname = session_user)) AND option_name COLLATE "C" ~ '^[!-~]+$'
+              AND setdatabase IN (0, (SELECT oid FROM pg_database WHERE datname = current_database()))""";
+
     private final Fact literals = new PolledFact(SessionDefaults.TOPIC, NAMES);
 
     Set<String> names(SourceConnection link) {
@@ -44,17 +50,18 @@ final class NamedSettings {
 
     /**
      * For a new connection. It gives those of the names that the server sets, with their values.
-     * A name that the database or the mirror's role sets tells nothing of the server. Only applications' settings are unlisted.
+     * Only applications' settings are unlisted.
      */
     static String query(Set<String> names) {
         return """
                 SET search_path = pg_catalog, pg_temp;
                 SELECT name, %s FROM (
                   SELECT name, current_setting(name, true) FROM unnest('{%s}'::text[]) name
-                  WHERE 'NO_SHOW_ALL' = ANY (pg_settings_get_flags(name)) AND name NOT IN (
-                    SELECT lower(option_name COLLATE "C") FROM pg_db_role_setting, pg_options_to_table(setconfig)
-                    WHERE setrole IN (0, (SELECT oid FROM pg_roles WHERE rolname = session_user))
-                      AND setdatabase IN (0, (SELECT oid FROM pg_database WHERE datname = current_database())))
-                  OFFSET 0) found(name, setting) WHERE setting IS NOT NULL""".formatted(DefaultSettings.IF_SHORT, String.join(",", names));
+                  WHERE 'NO_SHOW_ALL' = ANY (pg_settings_get_flags(name)) AND name NOT IN (%s)
+                  OFFSET 0) found(name, setting) WHERE setting IS NOT NULL""".formatted(DefaultSettings.IF_SHORT, String.join(",", names), OVERRIDDEN);
+    }
+
+    static Set<String> overridden(SourceConnection link) {
+        return Set.copyOf(link.query(OVERRIDDEN, row -> row.getString(1)));
     }
 }

@@ -116,7 +116,7 @@ BEGIN RETURN (
     'attributes', json_strip_nulls(json_build_object(
       'collation', CASE WHEN a.attcollation NOT IN (0, 100) OR t.typcollation <> a.attcollation THEN a.attcollation::text END,
       -- The mirror's own types hold the lengths of strings.
-      'modifier', CASE WHEN under.typmod >= 0 AND t.oid < 16384 AND t.oid NOT IN (1042, 1043) THEN under.typmod::text END,
+      'modifier', CASE WHEN under.typmod >= 0 AND t.oid NOT IN (1042, 1043) THEN under.typmod::text END,
       'domain', CASE WHEN t.oid <> a.atttypid THEN 'true' END,
       'dropped_fields_before', (SELECT CASE WHEN bool_or(attisdropped) THEN coalesce(@mirror@.fields_watched() ->> 'since', '0')
         WHEN count(*) > 0 THEN '0' END FROM pg_attribute WHERE attrelid = ANY (spelled_by::oid[])),

@@ -27,6 +27,7 @@ import io.tidewater.query.setting.SessionConventions;
 import io.tidewater.query.setting.SettingsRead;
 import io.tidewater.query.setting.SourceSettings;
 import io.tidewater.table.access.Rights;
+import io.tidewater.table.schema.AskedSettings;
 import io.tidewater.table.schema.Attributes;
 import java.time.temporal.ChronoUnit;
 import java.util.HashMap;
@@ -34,9 +35,11 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Lets the companion read the mirror through the session's own {@link QueryRunner}, so by the rules of any other query. */
@@ -142,7 +145,7 @@ final class CompanionAsker implements Asker {
                 settings,
                 standpoint.meaning().rights(),
                 standpoint.meaning().path(),
-                standpoint.namespace().server());
+                standpoint.namespace().database());
         boolean meansSource = excerpt.definitionsMention("current_setting");
         Map<String, String> known = new HashMap<>();
         // The companion cannot tell a definition's call from the statement's own.
@@ -159,7 +162,15 @@ final class CompanionAsker implements Asker {
             }
         }
         known.put(SessionReads.POSITION, Long.toString(position()));
-        return new Settings(known, refused);
+        Optional<Set<String>> missing = Optional.empty();
+        if (meansSource && !AskedSettings.areAllKnown(ofSource.database())) {
+            missing = Optional.of(excerpt.tokens()
+                    .filter(token -> token.kind() == Token.Kind.STRING)
+                    .map(token -> Ascii.toLowerCase(token.text()))
+                    .filter(name -> SessionSettings.isCustom(name) && !ofSource.mayBeOfServer(name))
+                    .collect(Collectors.toSet()));
+        }
+        return new Settings(known, refused, missing);
     }
 
     SettingsRead settingsRead() {

@@ -55,7 +55,8 @@ public final class QueryPlan {
             "tidewater_view_ids",
             "tidewater_view_queries");
 
-    private static final Set<String> TELLING_POSITION = Set.of("tidewater_position", "tidewater_commit_time");
+    private static final Set<String> TELLING_POSITION =
+            Set.of("tidewater_position", "tidewater_commit_time", "#replayed_bytes");
 
     private static final long BRIEF_NANOS = Duration.ofMillis(250).toNanos();
 

@@ -121,11 +121,20 @@ public sealed interface Command {
                     .orElseGet(() -> new Select(query(tokens.sql().length())));
         }
 
+        private boolean setsPassword() {
+            return (tokens.peek(1).isKeyword("user") || tokens.peek(1).isKeyword("role"))
+                    && Lexer.tokenize(tokens.sql()).stream().anyMatch(token -> token.isKeyword("password"));
+        }
+
         /** The text from here to {@code end}, behind spaces so that errors point at the right place. */
         private String query(int end) {
             Token first = tokens.peek();
             if (first.kind() == Token.Kind.WORD && WRITES.contains(first.text())) {
-                throw PgException.readOnly(first.text().toUpperCase(Locale.ROOT));
+                PgException refusal = PgException.readOnly(first.text().toUpperCase(Locale.ROOT));
+                throw setsPassword()
+                        ? refusal.withHint(
+                                "The mirror keeps its own passwords, and ignores the source's. Set them with `tidewater user`.")
+                        : refusal;
             }
             if (first.kind() == Token.Kind.WORD && UNSUPPORTED.contains(first.text())) {
                 throw tokens.unsupported(first.text().toUpperCase(Locale.ROOT));

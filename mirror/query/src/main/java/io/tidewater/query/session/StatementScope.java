@@ -25,6 +25,7 @@ import io.tidewater.query.system.SystemRows;
 import io.tidewater.query.system.WantedRows;
 import io.tidewater.scan.snapshot.Snapshot;
 import io.tidewater.table.access.Rights;
+import io.tidewater.table.schema.SkippedPositions;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
@@ -208,6 +209,9 @@ final class StatementScope implements RunScope {
         return switch (function) {
             case "tidewater_position" -> snapshot().position().value();
             case "tidewater_commit_time" -> snapshot().commitTime().orElse(null);
+            case "#replayed_bytes" ->
+                snapshot().position().value()
+                        - SkippedPositions.of(snapshot().database()).shift();
             case "version" -> "PostgreSQL " + settings.get("server_version");
             case "current_database", "current_catalog" -> client.database();
             case "session_user" -> client.user();
@@ -268,7 +272,7 @@ final class StatementScope implements RunScope {
         settingsRead.note(name);
         return changes.asIfApplied(() -> Optional.ofNullable(
                         ofSource
-                                ? new SourceSettings(settings(), rights, searchPath(), namespace.server())
+                                ? new SourceSettings(settings(), rights, searchPath(), namespace.database())
                                         .known(name, missingOk)
                                 : settings().known(name, missingOk)))
                 .orElse(null);

@@ -79,6 +79,11 @@ public final class SessionConventions {
         this.isAwaited = isAwaited;
         client.settings().markProvisional(isAwaited.test(followed));
         role = client.user();
+        client.settings().derive("server_version_num", () -> Integer.toString(SourceServer.releaseOf(followed)));
+        client.settings().derive("server_version", () -> {
+            int release = SourceServer.releaseOf(followed);
+            return "%d.%d (Tidewater)".formatted(release / 10_000, release % 10_000);
+        });
     }
 
     @SuppressWarnings("ReferenceEquality") // A record is one object until it changes.

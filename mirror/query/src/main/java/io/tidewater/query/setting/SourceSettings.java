@@ -8,6 +8,8 @@ import io.tidewater.pgsql.settings.Convention;
 import io.tidewater.pgsql.settings.SessionSettings;
 import io.tidewater.query.system.SearchPath;
 import io.tidewater.table.access.Rights;
+import io.tidewater.table.schema.AskedSettings;
+import io.tidewater.table.schema.Attributes;
 import io.tidewater.table.schema.SourceServer;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -16,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * The settings as a policy, a view or a function reads them. Its author meant the source's, so it gets only values that this session is
  * known to have there too.
  */
-public record SourceSettings(SessionSettings session, Rights rights, SearchPath path, SourceServer server) {
+public record SourceSettings(SessionSettings session, Rights rights, SearchPath path, Attributes database) {
     /** Beside the conventions and those with a dot in their names. */
     private static final Set<String> AS_AT_SOURCE = Set.of(
             SessionSettings.ROLE,
@@ -37,6 +39,12 @@ public record SourceSettings(SessionSettings session, Rights rights, SearchPath 
         if (SessionSettings.UNREADABLE.equals(ofDatabase)) {
             throw PgException.unsupported("reading the source's %s, which has no form in UTF-8,".formatted(key));
         }
+        if (ofDatabase == null && mayBeOfServer(key)) {
+            throw PgException.unsupported(
+                            "reading the source's %s, which capture cannot tell is missing,".formatted(key))
+                    .withHint(
+                            "SET it. A name that is new to the source's definitions is known within seconds, and any name once capture's role may read pg_file_settings.");
+        }
         String value = ofDatabase != null ? ofDatabase : session.known(name, missingOk);
         if (value == null
                 || key.contains(".")
@@ -47,11 +55,19 @@ public record SourceSettings(SessionSettings session, Rights rights, SearchPath 
         }
         return switch (key) {
             case "is_superuser" -> isSuperuser() ? "on" : "off";
-            case "server_encoding" -> server.encoding();
+            case "server_encoding" -> SourceServer.of(database).encoding();
             default ->
                 throw PgException.unsupported(
                         "reading the setting %s in a view, a function or a policy".formatted(key));
         };
+    }
+
+    /** Whether the session has no value of its own for one that the server's files may give unseen. */
+    public boolean mayBeOfServer(String key) {
+        return SessionSettings.isCustom(key)
+                && !session.isGiven(key)
+                && !session.hasDefault(key)
+                && !AskedSettings.isKnown(database, key);
     }
 
     /** Those of the database that only the source's definitions may read. Every session inherits the thresholds of {@code pg_trgm}. */

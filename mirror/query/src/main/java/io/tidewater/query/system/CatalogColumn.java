@@ -170,8 +170,8 @@ record CatalogColumn(
                         Map.of("atthasdef", String.valueOf(column.hasDefault())))));
     }
 
-    static NavigableMap<Integer, CatalogColumn> ofSystem(Relation relation) {
-        return numbered(SystemSchema.INSTANCE.columns(relation).stream()
+    static NavigableMap<Integer, CatalogColumn> ofSystem(SystemSchema schema, Relation relation) {
+        return numbered(schema.columns(relation).stream()
                 .map(column -> new CatalogColumn(
                         column.name(), column.type(), column.type().modifier())));
     }

@@ -274,6 +274,7 @@ public final class CatalogRows {
             case "pg_enum" -> types.get().addLabels(out);
             case "pg_index" -> primaryKeys().forEach(key -> key.addIndex(out));
             case "pg_constraint" -> addConstraints(out);
+            case "tidewater_not_nulls" -> NotNullRows.addDefinitions(notNulls(), out);
             case "tidewater_foreign_key_columns" -> foreignKeys.get().addColumns(out);
             case "pg_description" -> addComments(out);
             case "tidewater_view_queries" -> addViewQueries(out);
@@ -409,13 +410,15 @@ public final class CatalogRows {
                 .with("datlocprovider", server.provider())
                 .with("datcollate", server.collate())
                 .with("datctype", server.ctype())
-                .with("daticulocale", Strings.emptyToNull(server.locale()));
+                .withIfPresent("daticulocale", Strings.emptyToNull(server.locale()))
+                .withIfPresent("datlocale", Strings.emptyToNull(server.locale()));
     }
 
     private void addOwnObjects(SystemRows out) {
-        SystemSchema.INSTANCE.relations().stream()
+        namespace.systemSchema().relations().stream()
                 .filter(relation -> relation.schema().equals(SystemSchema.OWN))
-                .forEach(relation -> OwnExtension.addMember("pg_class", SystemSchema.INSTANCE.oid(relation), out));
+                .forEach(relation -> OwnExtension.addMember(
+                        "pg_class", namespace.systemSchema().oid(relation), out));
         if (tables.stream().noneMatch(table -> table.namespace().equals(SystemSchema.OWN))) {
             OwnExtension.addMember("pg_namespace", schemaOid(SystemSchema.OWN), out);
         }
@@ -658,13 +661,13 @@ public final class CatalogRows {
 
     private List<Entry> listEntries() {
         List<Entry> entries = new ArrayList<>();
-        for (Relation relation : SystemSchema.INSTANCE.relations()) {
+        for (Relation relation : namespace.systemSchema().relations()) {
             entries.add(new Entry(
-                    SystemSchema.INSTANCE.oid(relation),
+                    namespace.systemSchema().oid(relation),
                     relation.schema(),
                     relation.name(),
                     'v',
-                    () -> CatalogColumn.ofSystem(relation)));
+                    () -> CatalogColumn.ofSystem(namespace.systemSchema(), relation)));
         }
         entries.removeIf(entry -> namespace.isMirrored(new QualifiedName(entry.schema(), entry.name())));
         for (TableSchema table : tables) {
@@ -797,6 +800,21 @@ public final class CatalogRows {
     private void addConstraints(SystemRows out) {
         primaryKeys().forEach(key -> key.addConstraint(out));
         foreignKeys.get().addConstraints(forDump, out);
+        NotNullRows.addConstraints(
+                notNulls(), SourceIdentifiers.rulesOf(namespace.server()).length(), out);
+    }
+
+    private List<NotNullRows> notNulls() {
+        return entries.get().stream()
+                .filter(entry -> namespace.server().version() >= NotNullRows.SINCE && entry.kind() == 'r')
+                .flatMap(entry -> entry.columns().get().entrySet().stream()
+                        .filter(column -> column.getValue().notNull() && isOpen(entry.oid(), column.getKey()))
+                        .map(column -> new NotNullRows(
+                                new QualifiedName(entry.schema(), entry.name()),
+                                entry.oid(),
+                                column.getKey(),
+                                column.getValue().name())))
+                .toList();
     }
 
     private boolean isOpen(long relation, int column) {

@@ -1,5 +1,6 @@
 package io.tidewater.query.system;
 
+import com.google.common.base.Strings;
 import io.tidewater.dialect.collation.Collations;
 import io.tidewater.dialect.collation.Recipe;
 import io.tidewater.dialect.collation.SourceCollation;
@@ -77,7 +78,9 @@ final class CollationRows {
                 out.with("collcollate", recipe.locale()).with("collctype", recipe.ctype());
             } else {
                 out.with("collprovider", recipe.provider() == Recipe.Provider.ICU ? "i" : "b")
-                        .with("colliculocale", recipe.locale());
+                        .withIfPresent("colliculocale", recipe.locale())
+                        .withIfPresent("colllocale", recipe.locale())
+                        .withIfPresent("collicurules", Strings.emptyToNull(recipe.rules()));
             }
         }
     }

@@ -42,7 +42,9 @@ final class ColumnOrigins {
         }
         // A system view's columns are found by translating it, which would come here again.
         return relation instanceof Relation.Table
-                ? byName(SystemSchema.INSTANCE.oid(relation), CatalogColumn.ofSystem(relation))
+                ? byName(
+                        namespace.systemSchema().oid(relation),
+                        CatalogColumn.ofSystem(namespace.systemSchema(), relation))
                 : Map.of();
     }
 

@@ -128,7 +128,8 @@ final class MirroredFunctions {
 
             @Override
             public boolean isMirrored(Relation relation) {
-                return !relation.equals(SystemSchema.INSTANCE.relation(QualifiedName.of(relation)));
+                return !relation.equals(
+                        SystemSchema.of(SourceServer.of(database).version()).relation(QualifiedName.of(relation)));
             }
 
             @Override

@@ -219,7 +219,7 @@ public final class RelationNamespace {
                 throw Convention.SEARCH_PATH.refusal(Convention.UNKNOWN);
             }
             if (found.map(List::of).orElseGet(path::withImplicit).stream()
-                    .anyMatch(it -> SystemSchema.INSTANCE.lacks(new QualifiedName(it, name)))) {
+                    .anyMatch(it -> namespace.systemSchema().lacks(new QualifiedName(it, name)))) {
                 throw PgException.unsupported("the catalog " + name);
             }
             Optional<Relation> relation =
@@ -302,12 +302,12 @@ public final class RelationNamespace {
 
         @Override
         public List<CatalogFunction> functions(String name) {
-            return SystemSchema.INSTANCE.functions(name);
+            return namespace.systemSchema().functions(name);
         }
 
         @Override
         public Optional<String> relationOfFunction(String name) {
-            return SystemSchema.INSTANCE.relationOfFunction(name);
+            return namespace.systemSchema().relationOfFunction(name);
         }
 
         @Override
@@ -446,14 +446,14 @@ public final class RelationNamespace {
         return functions.all();
     }
 
-    Attributes database() {
+    public Attributes database() {
         return database;
     }
 
     /** What a relation from {@link #catalog} stands for, or null if it is a system table. */
     public @Nullable Mirrored mirrored(Relation relation) {
         QualifiedName name = QualifiedName.of(relation);
-        return relation.equals(SystemSchema.INSTANCE.relation(name)) ? null : mirrored.get(name);
+        return relation.equals(systemSchema().relation(name)) ? null : mirrored.get(name);
     }
 
     /** As the owner sees it. */
@@ -626,8 +626,15 @@ public final class RelationNamespace {
                 .filter(_ -> !isMirrored(name) && !awaited.contains(name.schema(), name.name()));
     }
 
-    private static @Nullable Relation system(QualifiedName name) {
-        return SystemSchema.INSTANCE.relation(
-                name.schema().equals(OWN_SCHEMA_ALIAS) ? new QualifiedName(SystemSchema.OWN, name.name()) : name);
+    SystemSchema systemSchema() {
+        return SystemSchema.of(server.version());
+    }
+
+    private @Nullable Relation system(QualifiedName name) {
+        return systemSchema()
+                .relation(
+                        name.schema().equals(OWN_SCHEMA_ALIAS)
+                                ? new QualifiedName(SystemSchema.OWN, name.name())
+                                : name);
     }
 }

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 
 import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tidewater.dialect.Relation;
 import io.tidewater.dialect.ScanPlan;
@@ -44,7 +45,8 @@ public final class SystemRows {
         this.table = table;
         table.columns().forEach(column -> columns.put(column.name(), columns.size()));
         defaults = new Object[columns.size()];
-        SystemSchema.INSTANCE.defaults(table).forEach((column, text) -> defaults[index(column)] = text);
+        Maps.filterKeys(SystemSchema.defaults(table), columns::containsKey)
+                .forEach((column, text) -> defaults[index(column)] = text);
     }
 
     /** Starts a row, which has each column's default. */
@@ -59,6 +61,12 @@ public final class SystemRows {
     public SystemRows with(String column, @Nullable Object value) {
         rows.getLast()[index(column)] = value;
         return this;
+    }
+
+    /** The same for a column that only some versions have. */
+    @CanIgnoreReturnValue
+    SystemRows withIfPresent(String column, @Nullable Object value) {
+        return columns.containsKey(column) ? with(column, value) : this;
     }
 
     /** Sets several columns of the newest row. */

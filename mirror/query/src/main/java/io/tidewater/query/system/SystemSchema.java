@@ -30,13 +30,15 @@ import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
-/** The system tables, views and functions, as the SQL files beside this class define them. */
+/** The system tables, views and functions, as the SQL files beside this class define them for one version of PostgreSQL. */
 final class SystemSchema {
     static final String PG_CATALOG = "pg_catalog";
     static final String OWN = "tidewater";
     static final List<String> SCHEMAS = List.of(PG_CATALOG, "information_schema", OWN);
     private static final long FIRST_OID = 12_000;
-    static final SystemSchema INSTANCE = new SystemSchema();
+    private static final Map<Integer, SystemSchema> BY_VERSION = new ConcurrentHashMap<>();
+
+    private final int version;
 
     private final Map<QualifiedName, Relation> relations = new LinkedHashMap<>();
     private final Map<QualifiedName, Map<String, String>> defaults = new HashMap<>();
@@ -44,7 +46,12 @@ final class SystemSchema {
     private final ListMultimap<String, CatalogFunction> functions = ArrayListMultimap.create();
     private final Map<String, String> relationsOfFunctions = new HashMap<>();
 
-    private SystemSchema() {
+    static SystemSchema of(int version) {
+        return BY_VERSION.computeIfAbsent(version, SystemSchema::new);
+    }
+
+    private SystemSchema(int version) {
+        this.version = version;
         for (String file : Iterables.concat(SCHEMAS, List.of("absent_objects"))) {
             Lexer.split(read(file + ".sql")).forEach(statement -> define(TokenCursor.of(statement.sql())));
         }
@@ -97,9 +104,9 @@ final class SystemSchema {
         return columns;
     }
 
-    /** By column, the text of the value that a row has unless it is given another. */
-    Map<String, String> defaults(Relation.Table table) {
-        return defaults.getOrDefault(QualifiedName.of(table), Map.of());
+    /** By column, the text of the value that a row has unless it is given another. It has the columns of all versions. */
+    static Map<String, String> defaults(Relation.Table table) {
+        return of(PostgresCatalogs.OLDEST).defaults.getOrDefault(QualifiedName.of(table), Map.of());
     }
 
     List<CatalogFunction> functions(String name) {
@@ -122,7 +129,9 @@ final class SystemSchema {
         var name = new QualifiedName(schema, tokens.expectIdentifier());
         if (view) {
             tokens.expectKeyword("as");
-            relations.put(name, new Relation.View(schema, name.name(), PostgresCatalogs.completed(name, rest(tokens))));
+            relations.put(
+                    name,
+                    new Relation.View(schema, name.name(), PostgresCatalogs.completed(name, version, rest(tokens))));
         } else {
             defineTable(name, tokens);
         }
@@ -132,10 +141,13 @@ final class SystemSchema {
         List<Relation.Attribute> columns = new ArrayList<>();
         Map<String, String> values = new HashMap<>();
         tokens.expectSymbol("(");
-        Map<String, SqlType> types = PostgresCatalogs.columns(name);
+        Map<String, SqlType> types = PostgresCatalogs.columns(name, version);
         while (!tokens.acceptSymbol(")")) {
             String column = tokens.expectIdentifier();
-            types.put(column, type(tokens));
+            SqlType type = type(tokens);
+            if (!PostgresCatalogs.anyVersionHas(name, column)) {
+                types.put(column, type);
+            }
             if (tokens.acceptKeyword("default")) {
                 values.put(column, tokens.next().text());
             }

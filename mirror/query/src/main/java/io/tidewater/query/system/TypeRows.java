@@ -1,8 +1,10 @@
 package io.tidewater.query.system;
 
 import com.google.common.base.Splitter;
+import com.google.common.collect.HashBasedTable;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Streams;
+import com.google.common.collect.Table;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tidewater.base.Json;
 import io.tidewater.dialect.Relation;
@@ -32,6 +34,8 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -45,8 +49,11 @@ public final class TypeRows {
             .split(
                     "typlen=4 typbyval=true typtype=e typcategory=E typispreferred=false typinput=enum_in typoutput=enum_out typreceive=enum_recv typsend=enum_send typalign=i typstorage=p");
 
+    private static final Pattern MODIFIER = Pattern.compile("(\\([^()]*\\))(?:\\[])?$");
+
     private final Map<UserType, SqlType> userTypes = new LinkedHashMap<>();
     private final Map<UserType, SourceType> described = new HashMap<>();
+    private final Table<UserType, Integer, String> modifiers = HashBasedTable.create();
     private final Attributes database;
     private final Domains domains;
 
@@ -62,6 +69,25 @@ public final class TypeRows {
                 .map(ResultColumn::type);
         Stream<SqlType> ofDomains = domains.all().stream().map(Domains.Domain::base);
         Streams.concat(ofTables, ofViews, ofDomains).forEach(this::include);
+        for (TableSchema table : tables) {
+            table.columns()
+                    .forEach(column -> learnModifier(
+                            column.type().sourceName(), CatalogColumn.of(column).modifier()));
+        }
+        views.stream()
+                .flatMap(view -> view.heading().columns().stream())
+                .forEach(column -> learnModifier(column.type(), column.modifier()));
+        described.values().stream()
+                .flatMap(source -> source.fields().stream().flatMap(List::stream))
+                .forEach(field -> learnModifier(field.type(), field.modifier()));
+    }
+
+    /** Only an extension can spell its modifiers, so each is taken from a type's name as the source printed it. */
+    private void learnModifier(String printed, int modifier) {
+        Matcher spelling = MODIFIER.matcher(printed);
+        if (modifier >= 0 && spelling.find() && SqlType.parse(printed).scalar().identity() instanceof UserType user) {
+            modifiers.put(user, modifier, spelling.group(1));
+        }
     }
 
     private void include(SqlType type) {
@@ -167,6 +193,7 @@ public final class TypeRows {
 
     /**
      * A JSON object that maps the ids of the source's types to their names as they print, and each name that finds one to its id.
+     * The key {@code ID/MODIFIER} has the name with that modifier.
      *
      * @param isVisible whether the search path finds the type of this name
      * @param closedSchemas each maps, with a dot after it, to the same
@@ -179,6 +206,9 @@ public final class TypeRows {
             String shown = isVisible.test(name(type)) ? Quoting.identifierIfNeeded(type.typeName()) : full;
             Map.of("", type.oid(), "[]", type.arrayOid()).forEach((brackets, oid) -> {
                 both.put(oid.toString(), shown + brackets);
+                modifiers
+                        .row(type)
+                        .forEach((modifier, spelling) -> both.put(oid + "/" + modifier, shown + spelling + brackets));
                 both.put(shown + brackets, oid);
                 both.put(full + brackets, oid);
             });

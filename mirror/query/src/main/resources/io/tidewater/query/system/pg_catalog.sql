@@ -1,4 +1,4 @@
--- PostgreSQL 15's catalog. SystemSchema parses this file, and CatalogRows fills the tables. Each relation has the columns in
+-- PostgreSQL's catalog. SystemSchema parses this file, and CatalogRows fills the tables. Each relation has the columns in
 -- postgres_catalogs.txt, so a table lists only defaults and further columns, and a view only the columns that are not null.
 -- A table that nothing fills is empty, because a mirror has no such objects. A column has a default only if that is true
 -- of every row that leaves it alone, and is otherwise null. The session computes each function whose language is internal.
@@ -74,6 +74,8 @@ CREATE TABLE pg_catalog.pg_constraint (
   confmatchtype "char" DEFAULT ' ',
   conislocal bool DEFAULT true,
   coninhcount int4 DEFAULT 0,
+  conenforced bool DEFAULT true,
+  conperiod bool DEFAULT false,
   connoinherit bool DEFAULT true
 );
 
@@ -336,6 +338,8 @@ CREATE TABLE pg_catalog.tidewater_foreign_key_columns (
   constraint_definition text
 );
 
+CREATE TABLE pg_catalog.tidewater_not_nulls (constraint_oid oid, constraint_definition text);
+
 CREATE TABLE pg_catalog.tidewater_view_queries (oid oid, query text);
 
 CREATE FUNCTION version() RETURNS text LANGUAGE internal;
@@ -380,6 +384,20 @@ CREATE FUNCTION pg_terminate_backend(int4) RETURNS bool LANGUAGE internal;
 
 -- A mirror takes no writes, like a standby.
 CREATE FUNCTION pg_is_in_recovery() RETURNS bool RETURN true;
+
+CREATE FUNCTION "#replayed_bytes" () RETURNS int8 LANGUAGE internal;
+
+CREATE FUNCTION pg_last_wal_replay_lsn() RETURNS pg_lsn RETURN '0/0'::pg_lsn + "#replayed_bytes" ();
+
+-- What a query node has received, it shows.
+CREATE FUNCTION pg_last_wal_receive_lsn() RETURNS pg_lsn RETURN pg_last_wal_replay_lsn();
+
+CREATE FUNCTION pg_last_xact_replay_timestamp() RETURNS timestamptz RETURN tidewater_commit_time ();
+
+CREATE FUNCTION pg_is_wal_replay_paused() RETURNS bool RETURN false;
+
+-- A probe for both primaries and standbys has this in the branch that it does not take.
+CREATE FUNCTION pg_current_wal_lsn() RETURNS pg_lsn RETURN "#fail" ('55000', 'recovery is in progress')::pg_lsn;
 
 -- Pools call it to reset a connection. No session here can take an advisory lock.
 CREATE FUNCTION pg_advisory_unlock_all() RETURNS text RETURN '';
@@ -497,6 +515,8 @@ CREATE FUNCTION pg_get_constraintdef(oid) RETURNS text RETURN (
         constraint_definition
       FROM
         pg_catalog.tidewater_foreign_key_columns
+      UNION ALL
+      TABLE pg_catalog.tidewater_not_nulls
     ) keys
   WHERE
     constraint_oid = $1

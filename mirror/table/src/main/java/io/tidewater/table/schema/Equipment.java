@@ -9,7 +9,7 @@ public record Equipment(Attributes items) {
 
     /**
      * The version of each extension, and a digest of the text search objects that it or PostgreSQL itself brings. Their
-     * namesakes count too, since a search path may find those first.
+     * namesakes count too, since a search path may find those first. It also tells of a hosted service, whose files nobody can edit.
      */
     public static final String QUERY = """
             WITH objects(catalog, id, name, definition) AS (
@@ -22,9 +22,11 @@ public record Equipment(Attributes items) {
               WHERE id < 16384 OR e.oid IS NOT NULL)
             SELECT 'text_search.' || maker, sum(hashtext(concat_ws(' ', name, definition)))::text
               FROM objects JOIN brought USING (catalog, name) GROUP BY maker
-            UNION ALL SELECT 'version.' || extname, extversion FROM pg_extension""";
+            UNION ALL SELECT 'version.' || extname, extversion FROM pg_extension
+            UNION ALL SELECT DISTINCT 'hosted', 'true' FROM pg_roles
+              WHERE rolname IN ('rds_superuser', 'cloudsqlsuperuser', 'alloydbsuperuser', 'azure_pg_admin', 'supabase_admin', 'neon_superuser')""";
 
-    /** Whether the session may run {@link #QUERY_WITH_FILES}. On a managed server none may, and nobody can edit them. */
+    /** Whether the session may run {@link #QUERY_WITH_FILES}. */
     public static final String READS_FILES = """
             SELECT has_function_privilege('pg_config()', 'EXECUTE')
               AND has_function_privilege('pg_read_binary_file(text, bigint, bigint, boolean)', 'EXECUTE') AND pg_has_role('pg_read_server_files', 'USAGE')""";
@@ -36,21 +38,6 @@ public record Equipment(Attributes items) {
             FROM pg_config() c, pg_ts_dict d LEFT JOIN pg_depend ON (classid, objid, deptype) = (d.tableoid, d.oid, 'e')
               LEFT JOIN pg_extension e ON e.oid = refobjid, regexp_matches(dictinitoption, '(stopwords|rules) = ''([a-z0-9_]+)') file
             WHERE c.name = 'SHAREDIR' AND (d.oid < 16384 OR e.oid IS NOT NULL) GROUP BY 1""";
-
-    /**
-     * A digest of what {@code unaccent} makes of each character, which any role may ask. A session reads the rules only once, so this
-     * takes a new one. In other encodings with several bytes to a character, it covers only ASCII.
-     */
-    public static final String BEHAVIOUR = """
-            SELECT 'behaviour.' || extname, sum(hashtext(concat(ts_lexize(d.oid, (
-                SELECT string_agg(chr(code), ' ' ORDER BY code) FROM generate_series(1, CASE WHEN getdatabaseencoding() = 'UTF8' THEN 131071
-                  WHEN pg_encoding_max_length(pg_char_to_encoding(getdatabaseencoding())) = 1 THEN 255 ELSE 127 END) code
-                WHERE code NOT BETWEEN 55296 AND 57343)))))::text
-            FROM pg_ts_dict d JOIN pg_depend ON (classid, objid, deptype) = (d.tableoid, d.oid, 'e') JOIN pg_extension e ON e.oid = refobjid
-            WHERE extname = 'unaccent' GROUP BY 1""";
-
-    /** All that may be known of the source. */
-    public static final String QUERY_OF_COMPANION = QUERY_WITH_FILES + " UNION ALL " + BEHAVIOUR;
 
     /** Stands for PostgreSQL itself among the names of extensions. */
     public static final String BUILT_IN = "built_in";
@@ -70,7 +57,15 @@ public record Equipment(Attributes items) {
                 && agrees(other, "version." + extension)
                 && agrees(other, "text_search." + extension)
                 && agrees(other, "files." + extension)
-                && agrees(other, "behaviour." + extension);
+                && !hidesFilesOf(extension, other);
+    }
+
+    /** Whether files that the other server's extension reads may have been edited on this one, with no way to tell. */
+    public boolean hidesFilesOf(String extension, Equipment other) {
+        return items.get("text_search." + BUILT_IN).isPresent()
+                && items.get("files." + BUILT_IN).isEmpty()
+                && items.get("hosted").isEmpty()
+                && other.items.get("files." + extension).isPresent();
     }
 
     private boolean agrees(Equipment other, String item) {

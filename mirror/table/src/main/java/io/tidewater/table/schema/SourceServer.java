@@ -31,4 +31,13 @@ public record SourceServer(
                 topic.get("encoding").orElse("UTF8"),
                 topic.get("database"));
     }
+
+    /** Its {@code server_version_num}. */
+    public static int releaseOf(Attributes database) {
+        return database.topic(SessionDefaults.TOPIC)
+                .topic(TOPIC)
+                .get("release")
+                .map(Integer::valueOf)
+                .orElseGet(() -> of(database).version() * 10_000);
+    }
 }

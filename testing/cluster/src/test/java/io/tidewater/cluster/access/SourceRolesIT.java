@@ -822,7 +822,7 @@ class SourceRolesIT {
     void aDumpWithoutClosedColumnsRestores() throws SQLException {
         change("""
                 CREATE ROLE teller LOGIN; CREATE SCHEMA till; GRANT USAGE ON SCHEMA till TO teller;
-                CREATE TABLE till.cards (id int PRIMARY KEY, kind text, number text); INSERT INTO till.cards VALUES (1, 'a', '12345678');
+                CREATE TABLE till.cards (id int PRIMARY KEY, kind text NOT NULL, number text); INSERT INTO till.cards VALUES (1, 'a', '12345678');
                 ALTER TABLE till.cards ADD tail text GENERATED ALWAYS AS (right(number, 2)) VIRTUAL;
                 CREATE VIEW till.masked AS SELECT id, right(number, 4) FROM till.cards;
                 CREATE VIEW till.above AS SELECT id FROM till.masked; CREATE VIEW till.kinds AS SELECT id, kind FROM till.cards;
@@ -835,6 +835,7 @@ class SourceRolesIT {
 
         String copy = postgres.url(postgres.createDatabase());
         postgres.client("psql", "-X", "-v", "ON_ERROR_STOP=1", "-f", script, copy);
+        assertThat(postgres.client("psql", "-X", "-c", "\\d till.cards", copy)).containsPattern("kind .* not null");
         assertThat(postgres.client("psql", "-XAt", "-c", "TABLE till.kinds", copy))
                 .isEqualToIgnoringNewLines("1|a");
         assertThat(postgres.client("psql", "-XAt", "-c", "TABLE till.cards", copy))

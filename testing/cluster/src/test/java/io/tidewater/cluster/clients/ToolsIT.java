@@ -20,6 +20,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -483,5 +485,50 @@ class ToolsIT {
 
     private static TestCluster.Output psql(String url, String command) {
         return TestCluster.execute(new ProcessBuilder("psql", "-Xq", "-v", "VERBOSITY=verbose", "-c", command, url));
+    }
+
+    @Test
+    void aUnionMayHaveThousandsOfArms() throws SQLException {
+        try (Connection source = postgres.connect("shop");
+                Connection mirror = cluster.mirror("live")) {
+            for (String union : List.of(" UNION ALL ", " UNION ")) {
+                String query = IntStream.range(0, 2000)
+                        .mapToObj(arm -> "SELECT %s FROM notes"
+                                .formatted(arm % 100 == 7 ? "NULL" : arm == 900 ? "1.5" : arm % 300))
+                        .collect(Collectors.joining(union, "SELECT count(*), sum(n) FROM (", ") arms(n)"));
+                assertThat(rows(mirror, query)).isEqualTo(rows(source, query));
+            }
+        }
+    }
+
+    @Test
+    void theProbesOfAReplicasLagAnswer() throws SQLException {
+        try (Connection source = postgres.connect("shop");
+                Connection mirror = cluster.mirror("live")) {
+            String written = rows(source, "SELECT pg_current_wal_lsn()").getFirst();
+            Eventually.until(
+                    "it has replayed that",
+                    () -> psql(owner, "SELECT 'reached' WHERE pg_last_wal_replay_lsn() >= '%s'".formatted(written))
+                            .succeeded()
+                            .out()
+                            .contains("reached"));
+
+            String replayed = rows(
+                            mirror,
+                            "SELECT CASE WHEN pg_is_in_recovery() THEN pg_last_wal_receive_lsn() ELSE pg_current_wal_lsn() END")
+                    .getFirst();
+            assertThat(rows(source, "SELECT pg_current_wal_insert_lsn() >= '%s'".formatted(replayed)))
+                    .containsExactly("t");
+            assertThat(
+                            rows(
+                                    mirror,
+                                    "SELECT pg_last_xact_replay_timestamp() = tidewater_commit_time(), pg_is_wal_replay_paused()"))
+                    .containsExactly("t|f");
+        }
+    }
+
+    @Test
+    void aChangeOfPasswordPointsToTheMirrorsOwnUsers() {
+        assertThat(psql(owner, "ALTER USER ana PASSWORD 'other'").err()).contains("25006", "tidewater user");
     }
 }

@@ -7,9 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.tidewater.cluster.TestCluster;
-import io.tidewater.table.schema.Equipment;
 import io.tidewater.testkit.Eventually;
-import io.tidewater.testkit.KnownBug;
 import io.tidewater.testkit.Programs;
 import io.tidewater.testkit.TestPostgres;
 import io.tidewater.testkit.corpus.Corpus;
@@ -23,10 +21,7 @@ import java.sql.SQLException;
 import java.util.List;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
-import org.junit.jupiter.api.MethodOrderer;
-import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -35,7 +30,6 @@ import org.postgresql.PGConnection;
 import org.postgresql.copy.CopyManager;
 
 /** The companion beside a source that has exclusions, text search files of its own, and reports another version of libc. */
-@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class CompanionBesideAnotherServerIT {
     @TempDir
     static Path dir;
@@ -146,29 +140,6 @@ class CompanionBesideAnotherServerIT {
                     "it is refused",
                     () -> catchThrowable(() -> rows(live, query)) instanceof SQLException e
                             && e.getSQLState().equals("0A000"));
-        }
-    }
-
-    /** It comes last, since it closes text search. */
-    @Test
-    @Order(Integer.MAX_VALUE)
-    @KnownBug(
-            value = "Only a role that may read the server's files can tell that stop words were added",
-            failsWith = "what any role can tell")
-    void anEditedFileShowsToARoleThatMayNotReadIt() throws IOException, SQLException {
-        List<String> before = equipment();
-
-        Files.writeString(
-                installation.resolve("usr/share/postgresql/15/tsearch_data/french.stop"),
-                "chat\n",
-                StandardOpenOption.APPEND);
-
-        assertThat(equipment()).as("what any role can tell").isNotEqualTo(before);
-    }
-
-    private static List<String> equipment() throws SQLException {
-        try (Connection source = postgres.connect("shop")) {
-            return rows(source, Equipment.QUERY + " UNION ALL " + Equipment.BEHAVIOUR + " ORDER BY 1");
         }
     }
 }

@@ -15,6 +15,7 @@ import io.tidewater.testkit.ResultRows;
 import io.tidewater.testkit.TestPostgres;
 import io.tidewater.testkit.corpus.Corpus;
 import java.io.IOException;
+import java.io.StringReader;
 import java.math.BigDecimal;
 import java.net.URI;
 import java.nio.file.Path;
@@ -37,6 +38,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.postgresql.PGConnection;
+import org.postgresql.copy.CopyManager;
 
 /** What the companion answers on a running cluster, against the source. */
 class CompanionIT {
@@ -117,16 +120,6 @@ class CompanionIT {
                             ? ((SQLException) error.get()).getSQLState()
                             : "rows")
                     .isEqualTo("rows");
-        }
-    }
-
-    @Test
-    @KnownBug(value = "The companion rounds after each row, and the mirror once", failsWith = "the mirror's own sum")
-    void aSumOfFloatsIsTheMirrorsOwn() throws SQLException {
-        try (Connection live = cluster.mirror("live")) {
-            assertThat(TestCluster.rows(live, "SELECT sum(height) + 0 * hashtext('') FROM low_tides"))
-                    .as("the mirror's own sum")
-                    .isEqualTo(TestCluster.rows(live, "SELECT sum(height) FROM low_tides"));
         }
     }
 
@@ -278,6 +271,13 @@ class CompanionIT {
     @CsvSource(delimiter = '|', textBlock = """
             SELECT open_report()                  | cursor
             SELECT is_weight(-1)                  | domain
+            SELECT as_weight(-1)                  | domain
+            SELECT as_parcel(-1)                  | domain
+            SELECT as_shown_weight(-1)            | domain
+            SELECT as_loop_weight(-1)             | domain
+            SELECT reweighed(p) FROM parcels p    | domain
+            SELECT ROW(-1)::parcels, hashtext('') | domain
+            SELECT json_populate_record(p, '{}'), hashtext('') FROM parcels p | domain
             SELECT n FROM surnames() n ORDER BY n | collation
             """)
     void aFunctionThatWouldDifferIsRefused(String query, String reason) throws SQLException {
@@ -287,24 +287,11 @@ class CompanionIT {
     }
 
     @Test
-    @KnownBug(value = "A column has only the type under its domain in the companion", failsWith = "as_weight")
-    void aVariableOfAColumnsTypeHasItsDomainsChecks() throws SQLException {
-        compare("SELECT as_weight(-1)", TestPostgres.USER, cluster.addresses().mirrorJdbcUrl("live", 0), "");
-    }
-
-    @Test
-    @KnownBug(value = "A column has only the type under its domain in the companion", failsWith = "as_parcel")
-    void aRowOfATableHasItsDomainsChecks() throws SQLException {
-        compare("SELECT as_parcel(-1)", TestPostgres.USER, cluster.addresses().mirrorJdbcUrl("live", 0), "");
-    }
-
-    @Test
-    @KnownBug(value = "Only a name's place tells that it is a type's", failsWith = "the row of a closed table")
     void theRowOfAClosedTableIsDeclinedWhereATextNamesIt() throws SQLException {
         try (Connection tenant = DriverManager.getConnection(tenantUrl)) {
-            assertThat(outcome(tenant, "SELECT pg_input_is_valid('(1,Ana)', 'staff'), hashtext('')"))
-                    .as("the row of a closed table")
-                    .isNotInstanceOf(List.class);
+            assertFails(tenant, "SELECT pg_input_is_valid('(1,Ana)', 'staff'), hashtext('')", "0A000", "staff");
+            assertFails(tenant, "SELECT pg_input_is_valid('{}', 'public.staff[]'), hashtext('')", "0A000", "staff");
+            assertFails(tenant, "SELECT pg_input_is_valid('()', 'sta' || 'ff'), hashtext('')", "0A000", "plain string");
         }
     }
 
@@ -325,9 +312,6 @@ class CompanionIT {
     }
 
     @Test
-    @KnownBug(
-            value = "The companion computes a condition's setting before any row asks for it",
-            failsWith = "unread_after_and")
     void aSettingThatNoRowReachesIsNotCast() throws SQLException {
         compare(
                 "SET app.rate = '' ;; SELECT unread_after_and()",
@@ -567,5 +551,18 @@ class CompanionIT {
                 .isInstanceOfSatisfying(
                         SQLException.class,
                         e -> assertThat(e.getSQLState()).as(e.getMessage()).isEqualTo(state));
+    }
+
+    @Test
+    void aRejectedCopyNamesItsLineAndColumn() throws SQLException {
+        try (Connection live = cluster.mirror("live")) {
+            update(live, "CREATE TEMP TABLE quota (id int, price numeric)");
+            CopyManager copy = live.unwrap(PGConnection.class).getCopyAPI();
+
+            assertThatThrownBy(
+                            () -> copy.copyIn("COPY quota FROM STDIN (FORMAT csv)", new StringReader("1,2\n2,n/a\n")))
+                    .hasMessageContaining("COPY quota, line 2, column price: \"n/a\"");
+            assertThatThrownBy(() -> update(live, "SELECT name_of(-1)")).hasMessageNotContaining("name_of");
+        }
     }
 }

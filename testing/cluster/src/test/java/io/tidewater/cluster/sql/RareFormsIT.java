@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import io.tidewater.cluster.TestCluster;
 import io.tidewater.testkit.Eventually;
+import io.tidewater.testkit.Programs;
 import io.tidewater.testkit.TestPostgres;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -755,7 +756,8 @@ class RareFormsIT {
         awaitRow("SELECT a FROM sorted.words ORDER BY a, b");
 
         String url = cluster.addresses().variables().get("TIDEWATER_LIVE_URL");
-        var dump = cluster.client("pg_dump", "--verbose", "--schema-only", "--schema=sorted", url);
+        var dump = cluster.client(
+                Programs.installed("postgresql-18") + "/pg_dump", "--verbose", "--schema-only", "--schema=sorted", url);
 
         assertThat(dump.out())
                 .contains("CREATE COLLATION sorted.plain", "COLLATE sorted.ruled")

@@ -115,6 +115,9 @@ CREATE FUNCTION open_report() RETURNS refcursor LANGUAGE plpgsql AS $$ DECLARE c
 CREATE DOMAIN weight AS int CHECK (VALUE > 0); CREATE TABLE parcels (kg weight); CREATE FUNCTION is_weight(n int) RETURNS bool LANGUAGE plpgsql AS $$ DECLARE v parcels.kg%TYPE; BEGIN v = n; RETURN true; EXCEPTION WHEN check_violation THEN RETURN false; END $$;
 CREATE FUNCTION as_weight(n int) RETURNS int LANGUAGE plpgsql AS $$ DECLARE v parcels.kg%TYPE = n; BEGIN RETURN v; END $$;
 CREATE FUNCTION as_parcel(n int) RETURNS int LANGUAGE plpgsql AS $$ DECLARE r parcels%ROWTYPE; BEGIN r.kg := n; RETURN r.kg; END $$;
+CREATE VIEW shown_parcels AS TABLE parcels; CREATE FUNCTION as_shown_weight(n int) RETURNS int LANGUAGE plpgsql AS $$ DECLARE v shown_parcels.kg%TYPE = n; BEGIN LOOP RETURN v; END LOOP; END $$;
+CREATE FUNCTION as_loop_weight(n int) RETURNS int LANGUAGE plpgsql AS $$ DECLARE r record; BEGIN FOR r IN TABLE parcels LOOP r.kg := n; END LOOP; RETURN n; END $$;
+CREATE FUNCTION reweighed(p parcels) RETURNS int LANGUAGE plpgsql AS $$ BEGIN LOOP p := ROW(-1); RETURN p.kg; END LOOP; END $$;
 CREATE FUNCTION unread_before_or(admin bool) RETURNS bigint STABLE LANGUAGE plpgsql AS $$ BEGIN RETURN (SELECT count(*) FROM low_tides WHERE id = current_setting('app.rate', true)::int OR admin); EXCEPTION WHEN OTHERS THEN RETURN -1; END $$;
 CREATE DOMAIN surname AS text COLLATE "en-x-icu"; CREATE FUNCTION surnames() RETURNS SETOF surname LANGUAGE sql STABLE AS $$ SELECT unnest('{ann,Bob}'::text[]) $$;
 CREATE SCHEMA backroom; CREATE FUNCTION backroom.next(n int) RETURNS int RETURN n + 1; CREATE FUNCTION next_of(n int) RETURNS int RETURN backroom.next(n);

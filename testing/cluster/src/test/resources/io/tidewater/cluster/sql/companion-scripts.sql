@@ -84,3 +84,5 @@ SET app.x = 7 ;; SELECT told('app.x'), told('app.y')
 PREPARE optional(text) AS SELECT count(*) FROM customers WHERE $1 = '' OR id = $1::positive ;; EXECUTE optional('') ;; EXECUTE optional('1') ;; EXECUTE optional('0') ;; SELECT count(*) FROM customers WHERE name ~ '^[0-9]+$' AND name::positive > 5
 SET app.rate = '' ;; SELECT unread_in_where(), unread_in_order(), unread_in_filter() ;; SET app.rate = 'all' ;; SELECT unread_in_where(), unread_in_order(), unread_in_filter()
 SET app.rate = '' ;; SELECT unread_before_or(true), unread_before_or(false)
+SELECT to_jsonb(p) @? '$.kg', parcels.kg FROM parcels p JOIN parcels USING (kg), shown_parcels s
+SELECT pg_input_is_valid('101', 'share'), pg_input_is_valid('1', 'numeric(3, 1)'), hashtext('')
