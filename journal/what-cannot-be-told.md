@@ -27,4 +27,5 @@ Refusing text search whenever the files are unknown would refuse it on every man
 ## Positions after a return to a snapshot
 
 If a machine goes back with its running processes or its clock, every byte and clock that Tidewater can read is as it was at that moment. Only a client has seen the lost positions. The same holds for the built-in source when its folders and the bucket are restored together: its positions are 1, 2, 3, so it cannot skip by the clock.
+Skipping when the wall clock jumps ahead of the steady one was weighed too: the first commits after the return come before the clock is set. So this is a requirement, and the test that expected a volume's snapshot to be noticed is gone.
 A reader's bound beyond the newest position is no proof either, since a reader of `applied` may take its bound from `live`.

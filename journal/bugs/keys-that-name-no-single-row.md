@@ -17,3 +17,6 @@
 **Cost.** In those encodings, tables with text keys are copied once at the upgrade, and cost what any table without a key does.
 
 **Left.** `=` and `DISTINCT` still take the twins for one character.
+
+**Later.** Readers were told that the table with a deferrable partition did not exist. It now counts as one without a key. `key` reads the partitions' constraints, and the loops over partitions ask for it once, where they had asked for each. The attachment locks only its own partition, so capture gives the others `REPLICA IDENTITY FULL`; an update that comes before that has the table copied again.
+The mirror also lists every table and partition that is left out with its reason, but for excluded ones, whose names are not to be told (`OrdinaryTablesTest`). That list is polled, so for a moment the table still "does not exist".

@@ -17,3 +17,7 @@
 **Still open.** With no query node running, the bucket looks as it did before that change, as `AccessStoreTest.twoLostObjectsBringNoUserBack` shows. A copy in the nodes' folders would bring later grants into a bucket that was restored on purpose. Deleting older revisions would turn the same loss into that of all users.
 
 **Tried to break it.** On users that 0.3.0 had stored, with the query nodes upgraded, seven commands added users at once, and then eight removed or added them. None was lost, and of three that added one name, one won. With either twin deleted, also under paused nodes, each revocation held.
+
+**Later: the folder.** A query node keeps the newest list in its folder, with the ids of the revisions before it. If it starts on a bucket whose newest revision is one of those, it stores what both lists allow. So no later grant enters a restored bucket, and a node that returns after further changes undoes none (`AccessStoreTest.aNodesFolderRepeatsLostRevocationsButNoLostGrant`, `anOldFolderUndoesNoLaterChange`).
+Putting the whole list back if the logs had not gone back was weighed: cleanup can take the entries that would prove it. Refusing all users would turn each restore into an outage.
+If no node saw the change, or the users are changed before one starts, nothing that Tidewater can read differs from before the change. That the store keeps what it acknowledged is therefore a requirement.

@@ -17,3 +17,6 @@
 **Cost.** A start takes up to a second longer beside a hung peer. Commits and queries do no more work.
 
 **What stays.** If no query node that kept its folder is running, only capture can tell. A peer's applied position counts at once, so a node that is behind it, as after a pause, gives a needless `55000` for a moment. A further tester (a model) showed that.
+
+**Later.** With PostgreSQL, a node that has no folder, and no peer with one, serves nothing until the metalog grows, since capture's first commit says whether the bucket has gone back. It notes no position meanwhile, or a restart or a second new node would vouch for it (`LateNodeTest`, `RestoredBucketIT`).
+The built-in source fills a restored bucket again without saying so. Only a proof of freshness would do there, and a new node could then serve nothing during a backlog. That form stays open.

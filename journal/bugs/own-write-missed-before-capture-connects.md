@@ -1,6 +1,6 @@
 # A writer misses its own write before capture reaches a restored database
 
-**Found by** a model, and listed as a known issue. **It is open** for plain log addresses. `current_position()`, which the manual tells writers to use, fails on a server that capture has not yet seen.
+**Found by** a model, and listed as a known issue. `current_position()`, which the manual tells writers to use, fails on a server that capture has not yet seen.
 
 **How it shows.** A client writes to the restored server, and gives its log address to `tidewater.min_position`. The read answers at once, without that write.
 A run on a cluster showed a second form: `applied` did the same after capture had connected, and even after the new copy, until apply had passed it.
@@ -20,3 +20,7 @@ A run on a cluster showed a second form: `applied` did the same after capture ha
 
 **The cases that left `LogAddressTest`** with the second attempt were judged by a model that did not remove them. The one that asked for a wait after 30 s of silence was wrong: it was a plain outage, in which reads must go on.
 The three for the built-in source, a shifted position and a session without the store still held, and are back. The first two now also fail if `applied` waits for a new copy.
+
+**Later: closed.** The first row of the table is back, but only for numbers that can be log addresses: multiples of 8 below 2^51. `current_position()` adds one while there is no shift, so it never returns such a number, and neither waits for a proof nor hangs in an outage. On an idle database it waits for capture's next tick, a second at most.
+Subtracting one would have saved that second, but `as_of` that number would lack the last commit. Skipping the proof when the mirror had not yet reached the number would keep most reads quick, but capture may still hold unpublished commits of the lost history.
+The test in `RestoredBucketIT` now passes, as does `LogAddressTest.aPlainAddressWaitsForCaptureToReachTheSource`.

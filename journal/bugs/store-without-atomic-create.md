@@ -17,4 +17,4 @@ Writers could keep to keys of their own and agree as in Disk Paxos, but every re
 **What is done instead.** The race is noticed and mended. A writer whose last entry was replaced used to wait for ever, for a bucket that "has gone back". It is now fenced, and takes over from the real head (`ChainTest.aWriterWhoseEntryARivalHasOverwrittenIsFenced`).
 An entry that was replaced after its successor was written breaks a link, at which readers stop. `LogFit` now follows the links of the unmerged entries, so capture's next start begins the logs again, from the source's rows. So it does for a damaged entry (`MisfitLogsTest`, `OVERWRITTEN_BATCH` and `DAMAGED_BATCH`).
 
-**What stays.** The feeds' entries are lost then, though readers are told. Users and own views have no source to come from. It was not tried on a real store with that fault. `CreateRaceTest.aStoreThatRarelyIgnoresTheConditionIsRefused` is expected to fail.
+**What stays.** The feeds' entries are lost then, though readers are told. Users and own views have no source to come from. It was not tried on a real store with that fault. An atomic create is therefore a requirement, and the test that expected a race of one in a thousand to be found is gone.

@@ -21,4 +21,4 @@ The note outlasts restarts of capture, and goes when the server is rebuilt as a 
 **A later step.** A server whose promotion lies over 5 s before the last published commit took writes beside its primary, whether or not capture reached it (`Promotion`; `HistoryTest.norIsATrialThatCaptureNeverReachedBesideThePrimary`). A successor whose clock is that far behind also waits for `postgres install` while a host is silent.
 If capture read nothing after the promotion, the trial still looks like a failover.
 
-**Expected to fail.** `UnreachedServerTest.aTrialIsNotFollowedThoughCaptureReadNothingAfterItsPromotion`. It can pass only if a failover waits for the operator too: in that test the bucket and the promoted server are just as after a real failover that lost the primary's last commit.
+**A requirement.** In that case the bucket and the promoted server are, byte for byte, as after a real failover that lost the primary's last commit. Only a rule under which every failover waits for the operator could tell them apart, and the guard would stop the application meanwhile. So a trial must be out of the URL, and the test that expected otherwise is gone.

@@ -13,4 +13,4 @@
 
 **Test.** `HiddenDdlTest.upkeepOfPartitionsClosesNothingWhileCaptureIsBehind`.
 
-**Still open.** A concurrent detachment hides that the partition was detached and attached unseen before it (`HiddenDdlTest.norDoesAConcurrentDetachment`). Its first half overwrites the attacher, and runs no function of ours with an earlier snapshot. Before the statement only its text names the partition, and a wrong guess there would close tables in plain use. That was weighed and not built.
+**Later.** A concurrent detachment hid that the partition had been detached and attached unseen, because its first half overwrites the attacher. Before the statement only its text names the partition, so it now notes the attachers of all partitions, in a setting that lasts for that transaction (`HiddenDdlTest.aConcurrentDetachmentHidesNoEarlierAbsence`).

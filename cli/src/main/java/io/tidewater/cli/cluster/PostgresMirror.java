@@ -13,6 +13,7 @@ import io.tidewater.postgres.PostgresCaptureNode;
 import io.tidewater.postgres.connection.SourceConnection;
 import io.tidewater.postgres.connection.SourceDatabase;
 import io.tidewater.postgres.facts.Preview;
+import io.tidewater.postgres.history.PositionShift;
 import io.tidewater.postgres.history.Primaries;
 import io.tidewater.postgres.history.SlotClaim;
 import io.tidewater.postgres.history.Trace;
@@ -74,6 +75,9 @@ public final class PostgresMirror {
             if (Trace.overrule(link)) {
                 System.out.println(
                         "Capture did not take this server for the primary. It now follows it, and gives up the commits that it lacks.");
+            }
+            if (PositionShift.allowWide(link)) {
+                System.out.println("Positions now pass 2^53.");
             }
         });
     }

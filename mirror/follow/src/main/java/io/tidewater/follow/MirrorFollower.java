@@ -406,6 +406,10 @@ public final class MirrorFollower implements Mirror, AutoCloseable {
         if (timeline.isEmpty() && problems.isEmpty()) {
             problems.add(NodeStatus.STARTING + " It is loading the mirror's logs from the store.");
         }
+        boolean isUnconfirmed = follower.restoreGuard().isUnconfirmed();
+        if (isUnconfirmed && timeline.isPresent()) {
+            problems.add("It has %s.".formatted(RestoreGuard.UNCONFIRMED));
+        }
         boolean current = reads.hearsStore(Database.LIVE);
         if (agreeing.isPresent()) {
             MembershipKeeper keeper = agreeing.get().keeper;
@@ -420,14 +424,17 @@ public final class MirrorFollower implements Mirror, AutoCloseable {
             }
             current = keeper.isReady() && (current || (!membership.isVacant() && follower.isLevelWithPeers()));
         }
-        boolean serving = current && followsMetalog();
+        boolean serving = current && followsMetalog() && !isUnconfirmed;
         return new NodeReport(serving, false, problems);
     }
 
     public void register(Metrics metrics) {
         metrics.watch(
                 Gauges.CAPTURED_POSITION,
-                () -> follower.timeline().map(Timeline::history),
+                // The node's folder keeps this figure, and peers go by it.
+                () -> follower.timeline()
+                        .filter(_ -> !follower.restoreGuard().isUnconfirmed())
+                        .map(Timeline::history),
                 history -> history.end(history.headBatch()).position().value());
         metrics.watch(
                 Gauges.APPLIED_POSITION,

@@ -34,6 +34,9 @@ final class ProvenReads {
 
     private static final Duration POLL = Duration.ofMillis(20);
 
+    /** Each record of PostgreSQL's log begins and ends at a multiple of this. */
+    private static final int LOG_ALIGNMENT = 8;
+
     private final Follower follower;
     private final Environment environment;
     private final FollowerOptions settings;
@@ -158,11 +161,16 @@ final class ProvenReads {
                                                 Duration.ofNanos(environment.nanoTime() - write.namedNanos()))));
     }
 
-    /** A restored PostgreSQL gives out log addresses again. A shifted position has been through capture. */
+    /**
+     * A restored PostgreSQL gives out log addresses again, and until capture reaches it that looks like an outage. So only
+     * a proof shows that an address is of the mirror's history. {@code current_position()} never returns one.
+     */
     private boolean isOfItsHistory(ReadOptions.OwnWrite write, MirrorSnapshot snapshot) {
-        return !mirrorsPostgres
-                || write.position() >= SkippedPositions.LEAST_SHIFT
-                || follower.timeline()
+        if (!mirrorsPostgres || write.position() >= SkippedPositions.LEAST_SHIFT) {
+            return true;
+        }
+        return write.position() % LOG_ALIGNMENT != 0
+                && follower.timeline()
                         .map(timeline -> timeline.history().newestDatabase())
                         .filter(newest ->
                                 Superseded.of(newest).isEmpty() && !LostLog.liesBetween(snapshot.database(), newest))

@@ -3,6 +3,7 @@ package io.tidewater.follow;
 import com.google.common.collect.Comparators;
 import io.tidewater.base.ClusterConfig;
 import io.tidewater.base.Position;
+import io.tidewater.base.Settings;
 import io.tidewater.scan.ReadException;
 import io.tidewater.scan.snapshot.History;
 import io.tidewater.table.metalog.SchemaChange;
@@ -14,6 +15,9 @@ import java.util.Optional;
 
 /** Refuses reads from a bucket that has gone back, until a new copy has passed what it forgot. Any thread may call. */
 final class RestoreGuard {
+    static final String UNCONFIRMED =
+            "a new folder, so it serves nothing until capture confirms that the bucket has not gone back";
+
     private volatile Position remembered = Position.ZERO;
 
     /** The present is never before it, though the metalog may have passed a restore by the time that this node starts. */
@@ -29,11 +33,19 @@ final class RestoreGuard {
 
     private Optional<ClusterConfig> uncompared = Optional.empty();
 
+    /** Neither its folder nor a peer can tell this node whether the bucket has gone back, and capture has not yet done so. */
+    private volatile boolean isUnconfirmed;
+
+    /** The metalog's head as this node first found it. */
+    private long firstHeadBatch = Long.MAX_VALUE;
+
     /** Takes positions that this node saw in the metalog and in the version log before it started. */
     synchronized void remember(Position published, Position applied, ClusterConfig settings) {
         rememberedApplied = applied;
         remembered = published;
         uncompared = Optional.of(settings);
+        isUnconfirmed = published.equals(Position.ZERO)
+                && !settings.get(Settings.SOURCE_URL).isEmpty();
     }
 
     synchronized void rememberApplied(Position applied) {
@@ -67,6 +79,7 @@ final class RestoreGuard {
             doubted = Optional.of(head);
         }
         uncompared = Optional.empty();
+        firstHeadBatch = Math.min(firstHeadBatch, history.headBatch());
         observe(history);
     }
 
@@ -77,6 +90,11 @@ final class RestoreGuard {
             isBehind = true;
             observe(history);
         }
+        isUnconfirmed = false;
+    }
+
+    boolean isUnconfirmed() {
+        return isUnconfirmed;
     }
 
     /** To be called with each history before anything is served from it. */
@@ -88,6 +106,8 @@ final class RestoreGuard {
         }
         floor = Comparators.max(floor, Superseded.servedFrom(history.newestDatabase()));
         doubted = doubted.filter(head::isAtOrBefore);
+        // Capture's first commit says whether the bucket has gone back.
+        isUnconfirmed &= history.headBatch() <= firstHeadBatch;
     }
 
     /** For a read that has not asked for the past. */
@@ -106,6 +126,8 @@ final class RestoreGuard {
             throw new ReadException(
                     ReadException.Reason.INCOMPLETE,
                     "the bucket has gone back, as after a restore, and every table is still being copied from the source");
+        } else if (isUnconfirmed) {
+            throw new ReadException(ReadException.Reason.UNAVAILABLE, "this query node has " + UNCONFIRMED);
         } else if (doubted.isPresent()) {
             throw new ReadException(
                     ReadException.Reason.INCOMPLETE,

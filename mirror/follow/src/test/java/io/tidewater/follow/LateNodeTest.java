@@ -6,9 +6,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.tidewater.base.ClusterConfig;
 import io.tidewater.base.Position;
 import io.tidewater.scan.Cancellation;
+import io.tidewater.scan.ReadException;
 import io.tidewater.scan.snapshot.AsOf;
 import io.tidewater.table.schema.Attributes;
 import io.tidewater.table.schema.Superseded;
+import io.tidewater.testkit.KnownBug;
 import io.tidewater.testkit.SeededEnvironment;
 import java.time.Duration;
 import java.util.List;
@@ -97,6 +99,39 @@ class LateNodeTest {
 
         assertThat(position(Database.LIVE)).isEqualTo(written.position());
         assertThat(position(Database.APPLIED)).isEqualTo(backup);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aNewFolderServesNothingUntilCaptureOrAPeerConfirmsTheBucket(boolean byPeer) {
+        node.startFrom(
+                Position.ZERO,
+                Position.ZERO,
+                ClusterConfig.generate(List.of(), Map.of("source.url", "postgresql://mirror@127.0.0.1/shop")));
+        node.step();
+        for (Database database : Database.values()) {
+            assertThatThrownBy(() -> position(database)).hasMessageContaining("until capture confirms");
+        }
+        assertThat(node.report().serving()).isFalse();
+
+        if (byPeer) {
+            node.compareWith(() -> backup);
+        } else {
+            written.publish(0);
+        }
+        node.step();
+
+        assertThat(position(Database.LIVE)).isEqualTo(backup);
+        assertThat(node.report().serving()).isTrue();
+    }
+
+    @Test
+    @KnownBug(value = "The built-in source's commits do not say whether the bucket went back", failsWith = "the read")
+    void aNewFolderServesNothingUntilTheBuiltInSourceConfirmsTheBucket() {
+        node.startFrom(Position.ZERO, Position.ZERO, ClusterConfig.generate(List.of(), Map.of()));
+        node.step();
+
+        assertThatThrownBy(() -> position(Database.LIVE), "the read").isInstanceOf(ReadException.class);
     }
 
     enum Closure {

@@ -22,6 +22,7 @@ import org.junit.jupiter.api.Test;
 /** A writer names a place in PostgreSQL's log that the mirror has passed. It may be one of a restored server. */
 class LogAddressTest {
     private static final String POSTGRES = "postgresql://mirror@127.0.0.1/shop";
+    private static final long ADDRESS = 8;
     private static final Duration OUTAGE = Duration.ofMinutes(1);
 
     private final SeededEnvironment environment = new SeededEnvironment(1);
@@ -31,7 +32,23 @@ class LogAddressTest {
             environment, store, written.id, FollowerOptions.inMemory(1 << 20, Duration.ofMinutes(15)));
 
     @Test
-    void anOutageStopsNoRead() {
+    void aPlainAddressWaitsForCaptureToReachTheSource() {
+        start(POSTGRES);
+        while (written.position() <= ADDRESS) {
+            written.describe(Attributes.NONE);
+            heartbeats();
+        }
+        environment.sleep(OUTAGE);
+        ReadOptions.OwnWrite write = named(ADDRESS);
+        assertThat(isAnswered(Database.LIVE, write)).as("in the outage").isFalse();
+
+        heartbeats();
+        heartbeats();
+        assertThat(isAnswered(Database.LIVE, write)).isTrue();
+    }
+
+    @Test
+    void anOutageStopsNoReadAtAnyOtherNumber() {
         start(POSTGRES);
         environment.sleep(OUTAGE);
 

@@ -61,7 +61,7 @@ public final class CatalogServer {
             Visits visits,
             Rewrites rewrites) {
         var versions = new Versions(context, store, applied, rewrites);
-        var readers = new Readers(context.config(), new AccessStore(store, context.environment()), access);
+        var readers = new Readers(context.config(), new AccessStore(store, context), access);
         var connections = new Connections(context, readers, versions);
         var rest = new RestApi(readers, versions, connections);
         var files = new FileGateway(context, store, versions, connections, readers);

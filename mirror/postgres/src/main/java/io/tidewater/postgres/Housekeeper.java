@@ -201,6 +201,7 @@ final class Housekeeper implements Copier.Requests, AutoCloseable {
                 CompletableFuture<Long> asked = Objects.requireNonNull(nextLogEnd.getAndSet(new CompletableFuture<>()));
                 asked.complete(link.number("SELECT pg_current_wal_insert_lsn() - '0/0'"));
                 emitTick(link);
+                link.update("SELECT @mirror@.mark_log()");
                 link.update("SELECT @mirror@.grant_headroom()");
                 if (tick % TICKS_PER_LOOK_AT_TABLES == 0) {
                     // No event trigger fires when a role is granted or revoked.

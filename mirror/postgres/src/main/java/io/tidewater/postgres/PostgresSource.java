@@ -146,6 +146,7 @@ final class PostgresSource implements ChangeSource, AutoCloseable {
 
     private void resumeWith(Server server, SlotLease lease, Optional<SourceCursor> published) {
         Start start = plan(server, lease.link(), published);
+        PositionShift.requireAllowed(start.positionShift(), lease.link(), start.published());
         SlotState.allowFailover(lease.link(), database.on(server));
         Trace.leave(
                 lease.link(),

@@ -135,6 +135,27 @@ class ApplicationWinsTest extends OnEachVersion {
     }
 
     @Test
+    void pgUpgradeStopsAtItsCheckOnlyWhereUpdatesWouldFailAfterIt(@TempDir Path folder) throws Exception {
+        assumeTrue(version < 18);
+        try (TestPostgres older = TestPostgres.start(version);
+                TestPostgres newer = TestPostgres.start(18);
+                var mirrored = new MirrorRig(older, folder)) {
+            mirrored.sql("CREATE TABLE keyed (a int PRIMARY KEY, b int GENERATED ALWAYS AS (a + 1) STORED)");
+            mirrored.start();
+            mirrored.stopCapture();
+            String blocker = "SELECT relname FROM pg_class WHERE relname = 'uninstall_before_pg_upgrade'";
+            assertThat(mirrored.query(blocker)).isEmpty();
+
+            mirrored.sql("CREATE TABLE keyless (LIKE keyed INCLUDING GENERATED)");
+            older.stop();
+            newer.stop();
+
+            assertThatThrownBy(() -> newer.checkUpgradeFrom(older)).hasMessageContaining("reg* data types");
+            older.start();
+        }
+    }
+
+    @Test
     void whileCaptureIsDownTheDropOfAnIdentityIsRefusedWithItsRemedy() {
         rig.sql(KEYED.replace("#", "t"));
         rig.start();

@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertAll;
 
 import io.tidewater.postgres.connection.SourceConnection;
 import io.tidewater.postgres.connection.SourceDatabase;
+import io.tidewater.postgres.history.Bookmark;
 import io.tidewater.postgres.history.PositionShift;
 import io.tidewater.postgres.slot.SlotState;
 import io.tidewater.scan.snapshot.Snapshot;
@@ -22,7 +23,6 @@ import java.io.IOException;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -198,18 +198,22 @@ class FeedTest extends OnEachVersion {
 
     /** The start of the server in capture's trace stands for the age of a backup. */
     @Test
-    @KnownBug(value = "A billion positions are skipped for each second", failsWith = "a position that a double holds")
-    void positionsFitADoubleAfterTheRestoreOfAnOldBackup() {
+    void positionsPassWhatADoubleHoldsOnlyOnceTheOperatorHasAgreed() {
         rig.install();
         try (SourceConnection link = SourceDatabase.of(rig.config()).connect()) {
             link.update(
-                    "SELECT @mirror@.keep('history', jsonb_build_object('server_start', now() - interval '105 days'))");
+                    "SELECT @mirror@.keep('history', jsonb_build_object('history', 1, 'server_start', now() - interval '105 days'))");
+            assertThat(PositionShift.allowWide(link)).as("before capture asks").isFalse();
 
-            long shift = PositionShift.from(rig.endOfLog(), link, Optional.empty(), 0, true);
+            rig.startCapture();
+            Eventually.until("capture refuses", () -> rig.problems().toString().contains("past 2^53"));
+            assertThat(Bookmark.newestCursor(rig.config(), rig.store)).isEmpty();
 
-            assertThat(rig.endOfLog() + shift)
-                    .as("a position that a double holds")
-                    .isLessThan(1L << 53);
+            assertThat(PositionShift.allowWide(link)).isTrue();
+            Eventually.until(
+                    "capture goes on",
+                    () -> Bookmark.newestCursor(rig.config(), rig.store).isPresent());
+            assertThat(rig.settled().position().value()).isGreaterThan(1L << 53);
         }
     }
 

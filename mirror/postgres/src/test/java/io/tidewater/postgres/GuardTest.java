@@ -19,7 +19,6 @@ import io.tidewater.postgres.slot.SlotState;
 import io.tidewater.table.schema.TableSchema;
 import io.tidewater.testkit.Eventually;
 import io.tidewater.testkit.FaultyStore;
-import io.tidewater.testkit.KnownBug;
 import io.tidewater.testkit.Slow;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -291,9 +290,6 @@ class GuardTest extends OnEachVersion {
     }
 
     @Test
-    @KnownBug(
-            value = "The marks that tell a transaction's age are written by DDL",
-            failsWith = "the write past the bound")
     void anIdleTransactionCountsThoughAnEventTriggerForbidsTheMarks() throws SQLException {
         assumeTrue(version == 18, "The version plays no part.");
         rig.sql("CREATE TABLE t (id serial PRIMARY KEY)");
@@ -306,6 +302,7 @@ class GuardTest extends OnEachVersion {
                 rig.tick();
                 rig.sql("SELECT pg_switch_wal()");
                 awaitSlot();
+                awaitMarkWithin(5 << 20);
             }
 
             assertThat(catchThrowable(() -> rig.sql("INSERT INTO t DEFAULT VALUES")))
@@ -396,9 +393,8 @@ class GuardTest extends OnEachVersion {
     }
 
     private void awaitMarkWithin(int bytes) {
-        String marked =
-                "SELECT pg_current_wal_lsn() - max(place::pg_lsn) <= %d FROM jsonb_object_keys(%s.log_marks()) place"
-                        .formatted(bytes, SourceDatabase.of(rig.config()).name());
+        String marked = "SELECT pg_current_wal_lsn() - max(place) <= %d FROM %s.marks"
+                .formatted(bytes, SourceDatabase.of(rig.config()).name());
         Eventually.until(
                 "capture has seen the log grow", () -> rig.query(marked).contains("t"));
     }

@@ -8,7 +8,6 @@ import io.tidewater.table.schema.AwaitedNames;
 import io.tidewater.table.schema.SourceView;
 import io.tidewater.table.schema.TableSchema;
 import io.tidewater.testkit.Eventually;
-import io.tidewater.testkit.KnownBug;
 import io.tidewater.testkit.Slow;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -394,8 +393,7 @@ class HiddenDdlTest extends OnEachVersion {
     }
 
     @Test
-    @KnownBug(value = "A concurrent detachment overwrites who had attached the partition", failsWith = "what is served")
-    void norDoesAConcurrentDetachment() {
+    void aConcurrentDetachmentHidesNoEarlierAbsence() {
         rig.sql(PARTED.replace("DEFAULT", "FOR VALUES IN (1)").replace("#", "t"));
         rig.expectRepairs();
         startAndFallBehind();

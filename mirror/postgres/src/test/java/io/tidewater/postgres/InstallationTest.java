@@ -14,7 +14,6 @@ import io.tidewater.postgres.slot.SlotLease;
 import io.tidewater.scan.snapshot.Snapshot;
 import io.tidewater.table.schema.SourceNames;
 import io.tidewater.testkit.Eventually;
-import io.tidewater.testkit.KnownBug;
 import io.tidewater.testkit.Slow;
 import io.tidewater.testkit.TestPostgres;
 import java.io.IOException;
@@ -190,15 +189,17 @@ class InstallationTest extends OnEachVersion {
     }
 
     @Test
-    @KnownBug(value = "Tidewater knows its own functions only by their names", failsWith = "the refusal")
-    void uninstallingKeepsAFunctionThatHasAReleasedName() {
+    void uninstallingKeepsWhatHasAReleasedName() {
         rig.install();
-        rig.sql("CREATE FUNCTION %s.tokens(int, int, int) RETURNS int RETURN 1"
-                .formatted(SourceDatabase.of(rig.config()).name()));
+        String mirror = SourceDatabase.of(rig.config()).name();
+        rig.sql("CREATE FUNCTION #.tokens(int, int, int) RETURNS int RETURN 1; CREATE TABLE #.history ()"
+                .replace("#", mirror));
+        rig.install();
         try (SourceConnection link = SourceDatabase.of(rig.config()).connect()) {
-            assertThatThrownBy(() -> Dependents.requireNone(link), "the refusal")
-                    .hasMessageContaining("tokens");
+            assertThatThrownBy(() -> Dependents.requireNone(link))
+                    .hasMessageContainingAll("tokens(integer,integer,integer)", "table " + mirror + ".history");
         }
+        rig.sql("DROP FUNCTION #.tokens(int, int, int); DROP TABLE #.history".replace("#", mirror));
     }
 
     @Test

@@ -126,7 +126,8 @@ class OtherRolesTest extends OnEachVersion {
                 "TABLE #.secret")) {
             assertThatThrownBy(() -> as("stranger", named(statement))).hasMessageContaining("permission denied");
         }
-        for (String table : List.of("at_commit", "commit_hook", "findings", "receipts", "scratch", "view_locks")) {
+        for (String table :
+                List.of("at_commit", "commit_hook", "findings", "marks", "receipts", "scratch", "view_locks")) {
             assertThatThrownBy(() -> as("pg_write_all_data", named("DELETE FROM #." + table)))
                     .hasMessageContaining("only Tidewater writes");
         }

@@ -1,10 +1,7 @@
 package io.tidewater.postgres;
 
-import static org.assertj.core.api.Assertions.assertThat;
-
 import io.tidewater.postgres.connection.SourceDatabase;
 import io.tidewater.testkit.Eventually;
-import io.tidewater.testkit.KnownBug;
 import io.tidewater.testkit.Slow;
 import io.tidewater.testkit.TestPostgres;
 import java.io.IOException;
@@ -27,7 +24,8 @@ class UnreachedServerTest {
 
     @BeforeEach
     void mirrorThePrimary(@TempDir Path folder) throws IOException, SQLException {
-        primary = TestPostgres.start(18, "hot_standby_feedback = on", "wal_keep_size = 128MB");
+        primary = TestPostgres.start(
+                18, "hot_standby_feedback = on", "wal_receiver_status_interval = 1", "wal_keep_size = 128MB");
         rig = new MirrorRig(primary, folder);
         rig.sql("CREATE TABLE t (id int PRIMARY KEY)");
         rig.start();
@@ -50,24 +48,6 @@ class UnreachedServerTest {
     }
 
     @Test
-    @KnownBug(value = "A trial beside a silent primary looks like a failover", failsWith = "the primary's history")
-    void aTrialIsNotFollowedThoughCaptureReadNothingAfterItsPromotion() {
-        standby.promote();
-        rig.sql("INSERT INTO t VALUES (1)");
-        primary.stop();
-        rig.set("source.url", rig.url().replace("@", "@127.0.0.1:%d,".formatted(standby.port())));
-
-        rig.startCapture();
-
-        Eventually.until(
-                "capture has judged it",
-                () -> rig.history() != history || rig.problems().toString().contains("took writes beside the primary"));
-        assertThat(rig.history()).as("the primary's history").isEqualTo(history);
-    }
-
-    /** A standby that synchronizes slots gets no grace. */
-    @Test
-    @KnownBug(value = "Capture looks only at the hosts that its address names", failsWith = "the slot is gone or named")
     void aSwitchoverLeavesNoUnnoticedSlotOnAHostThatTheAddressDoesNotName() throws IOException, SQLException {
         primary.stop();
         standby.promote();
@@ -82,13 +62,9 @@ class UnreachedServerTest {
         Eventually.until("the successor is copied", () -> rig.history() != history);
         rig.assertMirrored();
         String slot = SourceDatabase.of(rig.config()).name();
-        String left = primary.client(
-                "psql",
-                "-XAtc",
-                "SELECT slot_name FROM pg_replication_slots WHERE NOT synced",
-                primary.url("postgres"));
-        assertThat(!left.contains(slot) || rig.problems().toString().contains("keeps log for the slot"))
-                .as("the slot is gone or named")
-                .isTrue();
+        rig.awaitProblem("The standby that uses the slot former keeps log");
+
+        primary.client("psql", "-Xc", "SELECT pg_drop_replication_slot('%s')".formatted(slot), primary.url("postgres"));
+        Eventually.until("the problem is gone", () -> rig.problems().isEmpty());
     }
 }

@@ -69,7 +69,8 @@ class UpgradeTest extends OnEachVersion {
         Eventually.until(
                 "the old tables are gone",
                 () -> rig.query("SELECT tablename FROM pg_tables WHERE schemaname ~ '^tidewater_'")
-                        .equals(List.of("at_commit", "commit_hook", "findings", "receipts", "scratch", "view_locks")));
+                        .equals(List.of(
+                                "at_commit", "commit_hook", "findings", "marks", "receipts", "scratch", "view_locks")));
 
         rig.sql(
                 "ALTER TABLE t ADD n int DEFAULT 5",

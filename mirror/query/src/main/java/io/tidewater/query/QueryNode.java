@@ -93,7 +93,7 @@ public final class QueryNode implements Node {
                 () -> ClusterStatus.collect(config.withNodes(nodesNow(context))), STATUS_AGE);
         users = new Users(
                 context.config().secret(Secret.OWNER_PASSWORD),
-                new AccessStore(store, context.environment()),
+                new AccessStore(store, context),
                 mirror,
                 () -> status.get().storeSilenceAtWriters(),
                 context.environment(),

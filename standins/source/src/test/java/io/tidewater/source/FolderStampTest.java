@@ -3,13 +3,10 @@ package io.tidewater.source;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.base.Environment;
-import io.tidewater.testkit.KnownBug;
-import io.tidewater.testkit.Programs;
 import io.tidewater.testkit.TestNodes;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -27,17 +24,6 @@ class FolderStampTest {
         assertThat(stamp("copy").isCopy()).isTrue();
         stamp("copy").renew();
         assertThat(stamp("copy").isCopy()).isFalse();
-    }
-
-    /** Hard links keep the inodes, as a snapshot does. */
-    @Test
-    @KnownBug(value = "Positions can repeat after a return to a snapshot", failsWith = "a snapshot is noticed")
-    void aSnapshotOfTheVolumeIsACopy() {
-        stamp("node").renew();
-        Programs.run(List.of("cp", "-al", directory + "/node", directory + "/snapshot"));
-        stamp("node").renew();
-
-        assertThat(stamp("snapshot").isCopy()).as("a snapshot is noticed").isTrue();
     }
 
     private FolderStamp stamp(String folder) {

@@ -60,8 +60,7 @@ public record MirroredPostgres(TestPostgres postgres, TestCluster cluster, Strin
                     var both = new MirroredPostgres(
                             postgres,
                             cluster,
-                            TestCluster.rows(source, "SELECT pg_current_wal_lsn() - '0/0'")
-                                    .getFirst());
+                            TestCluster.rows(source, TestCluster.WRITTEN_SO_FAR).getFirst());
                     try (Connection live = both.live()) {
                         assertThat(TestCluster.rows(live, "SELECT sum(pending_rows) > 0 FROM tidewater.tables"))
                                 .containsExactly("t");

@@ -35,6 +35,9 @@ import java.util.stream.Stream;
 
 /** A real cluster, started through the {@code tidewater} script. Closing it kills its processes. */
 public final class TestCluster implements AutoCloseable {
+    /** For {@code tidewater.min_position}. It stands for the same commits as the log's end, which would wait for a proof too. */
+    public static final String WRITTEN_SO_FAR = "SELECT pg_current_wal_insert_lsn() - '0/0' - 1";
+
     public static final Path ROOT = Path.of(System.getProperty("tidewater.root"));
     /** One node of each role, for tests that are not about faults. */
     public static final List<String> SMALL = List.of(

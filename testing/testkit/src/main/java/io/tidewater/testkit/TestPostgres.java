@@ -139,6 +139,23 @@ public final class TestPostgres implements AutoCloseable {
         start();
     }
 
+    /** Runs {@code pg_upgrade --check} from one stopped server to this one, and throws with what it refuses. */
+    public void checkUpgradeFrom(TestPostgres older) {
+        runAsOwner("pg_checksums", "--disable", "--no-sync", "-D", data());
+        List<String> prefix = new ArrayList<>(IS_ROOT ? List.of("runuser", "-u", UNPRIVILEGED_USER, "--") : List.of());
+        prefix.addAll(List.of("env", "-C", folder.toString()));
+        Programs.run(command(
+                prefix,
+                "pg_upgrade",
+                "--check",
+                "--username=" + USER,
+                "--old-bindir=" + older.programs,
+                "--old-datadir=" + older.data(),
+                "--new-datadir=" + data(),
+                "--old-port=" + older.port,
+                "--new-port=" + port));
+    }
+
     public void promote() {
         runAsOwner("pg_ctl", "promote", "-w", "-D", data());
     }

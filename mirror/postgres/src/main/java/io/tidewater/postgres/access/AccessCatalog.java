@@ -13,7 +13,6 @@ import io.tidewater.table.access.SourceAccess;
 import io.tidewater.table.access.SourceAccess.Kind;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 
@@ -24,7 +23,6 @@ import java.util.stream.Collectors;
  * @param positionShift what makes a position of a place in the log
  * @param settings those that every role starts with in this database
  * @param relations without their policies
- * @param withPasswords the roles that have one, if capture may know that
  */
 record AccessCatalog(
         VisibleTransactions visible,
@@ -39,8 +37,7 @@ record AccessCatalog(
         Map<Long, SourceAccess.BuiltIn> builtIns,
         Map<Long, RelationAccess> relations,
         Map<Long, PolicyRow> policies,
-        Map<Kind, Map<Long, OutlineRow>> outlines,
-        Set<Long> withPasswords) {
+        Map<Kind, Map<Long, OutlineRow>> outlines) {
 
     /** See {@code read_policies} in {@code access.sql}. */
     record PolicyRow(
@@ -93,7 +90,7 @@ record AccessCatalog(
             SELECT r.oid::bigint, json_build_object('oid', r.oid::bigint,
               'name', CASE WHEN @mirror@.is_convertible(rolname) THEN rolname::text ELSE 'pg_role_' || r.oid END,
               'superuser', rolsuper, 'bypasses_row_security', rolbypassrls, 'inherits', rolinherit, 'can_log_in', rolcanlogin,
-              'has_had_login', rolcanlogin, 'has_expired', %s, 'may_connect', has_database_privilege(r.oid, d.oid, 'CONNECT') IS TRUE,
+              'has_expired', %s, 'may_connect', has_database_privilege(r.oid, d.oid, 'CONNECT') IS TRUE,
               'connection_limit', rolconnlimit, 'settings', %s, 'memberships', ARRAY(
                 SELECT json_build_object('role', role, 'inherit', inherit, 'set', set) FROM (
                   SELECT roleid::bigint, coalesce((to_json(m) ->> 'inherit_option')::boolean, rolinherit),
@@ -162,17 +159,9 @@ record AccessCatalog(
                         Kind.COLUMN_TYPES,
                         byOid(link, OutlineRow.OF_COLUMN_TYPES, OutlineRow.class),
                         Kind.OWN_OPERATORS,
-                        byOid(link, OutlineRow.OF_OPERATORS, OutlineRow.class)),
-                withPasswords(link));
+                        byOid(link, OutlineRow.OF_OPERATORS, OutlineRow.class)));
         link.run("COMMIT");
         return catalog;
-    }
-
-    private static Set<Long> withPasswords(SourceConnection link) {
-        return link.test("SELECT has_table_privilege('pg_authid', 'SELECT')")
-                ? Set.copyOf(link.query(
-                        "SELECT oid::bigint FROM pg_authid WHERE rolpassword IS NOT NULL", row -> row.getLong(1)))
-                : Set.of();
     }
 
     /** Changes with any role, membership or role's setting. Its cost does not grow with the tables. */

@@ -13,7 +13,6 @@ import io.tidewater.postgres.schema.Notice;
 import io.tidewater.table.access.AccessBulletins;
 import io.tidewater.table.access.RelationAccess;
 import io.tidewater.table.access.RelationAccess.Policy;
-import io.tidewater.table.access.Role;
 import io.tidewater.table.access.SourceAccess;
 import io.tidewater.table.access.SourceAccess.Kind;
 import io.tidewater.table.schema.Attributes;
@@ -173,7 +172,7 @@ public final class AccessWatch {
         catalog.policies().forEach((oid, row) -> byTable.put(row.relation(), policies.get(oid)));
         Map<String, String> entries = new HashMap<>();
         entries.put(SourceAccess.SETTINGS, Json.text(catalog.settings()));
-        catalog.roles().forEach((oid, role) -> entries.put(Kind.ROLE.entry(oid), Json.text(whole(role, catalog))));
+        catalog.roles().forEach((oid, role) -> entries.put(Kind.ROLE.entry(oid), Json.text(role)));
         catalog.schemas().forEach((oid, schema) -> entries.put(Kind.SCHEMA.entry(oid), Json.text(schema)));
         catalog.functions().forEach((oid, function) -> entries.put(Kind.FUNCTION.entry(oid), Json.text(function)));
         catalog.builtIns().forEach((oid, builtIn) -> entries.put(Kind.BUILT_IN.entry(oid), Json.text(builtIn)));
@@ -223,17 +222,6 @@ public final class AccessWatch {
                     policies.put(found.getKey(), policy(row, Optional.of(found.getValue())));
                     due.remove(found.getKey());
                 });
-    }
-
-    /** A rename keeps a role's oid, and a dump its name. */
-    private Role whole(Role read, AccessCatalog catalog) {
-        return catalog.withPasswords().contains(read.oid())
-                        || known.role(read.name())
-                                .or(() -> known.role(read.oid()))
-                                .filter(former -> former.role().hasHadLogin())
-                                .isPresent()
-                ? read.withFormerLogin()
-                : read;
     }
 
     /** Before the first look the database may have been loaded from a dump, which keeps only names. */

@@ -5,6 +5,7 @@ import io.tidewater.postgres.connection.Server;
 import io.tidewater.postgres.connection.SourceConnection;
 import io.tidewater.postgres.connection.SourceDatabase;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -21,6 +22,9 @@ final class LeftSlot {
 
     /** A failover manager that keeps the slot for the next promotion has moved it past the last one by then. */
     private static final Duration GRACE = Duration.ofSeconds(30);
+
+    /** By then, a standby that the address names has lost the slot, and has told the primary. */
+    private static final Duration FEEDBACK_GRACE = GRACE.plusSeconds(15);
 
     private final SourceDatabase database;
     private final Server followed;
@@ -56,6 +60,31 @@ final class LeftSlot {
             boolean isDue = database.environment().nanoTime() - noneAtNanos > GRACE.toNanos()
                     || standby.test("SELECT current_setting('sync_replication_slots', true) IS NOT DISTINCT FROM 'on'");
             return isDue ? drop(standby) : Optional.empty();
+        }
+    }
+
+    /**
+     * Looks at the primary once, for a standby that the address may not name. Its feedback shows a slot that has stood still since
+     * before capture came to this server, but not which. Without feedback, PostgreSQL 16 and later soon give such a slot up.
+     */
+    Optional<String> seenFromPrimary() {
+        if (followed.run().number() == 1) {
+            return Optional.empty();
+        }
+        try (SourceConnection primary = database.only(host).connect(PATIENCE)) {
+            List<String> feeding = primary.query("""
+                    SELECT slot_name FROM pg_replication_slots WHERE slot_type = 'physical' AND active AND age(catalog_xmin) > ALL (
+                      SELECT age(catalog_xmin) FROM pg_replication_slots WHERE slot_type = 'logical' AND catalog_xmin IS NOT NULL
+                      UNION ALL SELECT age(xmin) FROM pg_proc WHERE oid = to_regproc('@mirror@.history')) ORDER BY 1""", row -> row.getString(1));
+            if (feeding.isEmpty()) {
+                forget();
+            }
+            return feeding.stream()
+                    .findFirst()
+                    .filter(_ -> database.environment().nanoTime() - noneAtNanos > FEEDBACK_GRACE.toNanos())
+                    .map(slot ->
+                            "The standby that uses the slot %s keeps log for a slot which nothing has moved since the last promotion. If that is %s, drop it there, or add that host to the source's address."
+                                    .formatted(slot, database.name()));
         }
     }
 

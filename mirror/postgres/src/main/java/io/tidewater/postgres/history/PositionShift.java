@@ -1,6 +1,7 @@
 package io.tidewater.postgres.history;
 
 import io.tidewater.base.HighestPosition;
+import io.tidewater.base.UserError;
 import io.tidewater.postgres.connection.SourceConnection;
 import io.tidewater.table.schema.SkippedPositions;
 import java.time.Duration;
@@ -20,6 +21,9 @@ public final class PositionShift {
 
     /** So that no wrong clock uses up the positions. */
     private static final long MAX_MICROSECONDS = TimeUnit.MICROSECONDS.convert(Duration.ofDays(3650));
+
+    /** Below this, 256 TB of log still have positions that a double holds. */
+    private static final long WIDE = (1L << 53) - (1L << 48);
 
     private PositionShift() {}
 
@@ -49,6 +53,30 @@ public final class PositionShift {
         long skipping = last.positionShift() + (mayBeRestored ? mostLogSince(last.commitTime(), link) : 0);
         long shift = Math.max(inDatabase(link), skipping);
         return shift == last.positionShift() ? shift : lifted(shift);
+    }
+
+    /**
+     * Many clients keep numbers as doubles, so the operator must agree to the first shift that leaves no room below 2^53.
+     *
+     * @throws UserError until {@link #allowWide} has been called
+     */
+    public static void requireAllowed(long shift, SourceConnection link, Optional<Bookmark> published) {
+        long earlier = Math.max(
+                inDatabase(link), published.map(Bookmark::positionShift).orElse(0L));
+        if (shift < WIDE || earlier >= WIDE || link.test("SELECT @mirror@.wide_positions() = '\"allowed\"'")) {
+            return;
+        }
+        link.update("SELECT @mirror@.keep('wide_positions', '\"refused\"')");
+        throw new UserError(
+                "After so long a gap, positions must skip past 2^53, where doubles round them. Make sure that the readers of feeds and positions keep them as 64-bit integers or text, and then run `tidewater postgres install`.");
+    }
+
+    /** The operator's word. Returns false if capture has not asked for it. */
+    public static boolean allowWide(SourceConnection link) {
+        return !link.query(
+                        "SELECT @mirror@.keep('wide_positions', '\"allowed\"') WHERE @mirror@.wide_positions() = '\"refused\"'",
+                        _ -> true)
+                .isEmpty();
     }
 
     private static long lifted(long shift) {

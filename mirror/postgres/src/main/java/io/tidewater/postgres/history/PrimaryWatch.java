@@ -86,6 +86,9 @@ public final class PrimaryWatch implements AutoCloseable {
             leftSlot.dropIfDue()
                     .or(syncedSlot::moveIfDue)
                     .ifPresentOrElse(problem -> problems.put(host, problem), () -> problems.remove(host));
+        } else if (host.equals(followed.host())) {
+            leftSlot.seenFromPrimary()
+                    .ifPresentOrElse(problem -> problems.put(host, problem), () -> problems.remove(host));
         } else if (other.filter(server -> Primaries.takesWrites(database, server))
                 .isEmpty()) {
             problems.remove(host);

@@ -173,8 +173,10 @@ public final class Installation {
         if (former) {
             link.run("SET LOCAL tidewater.preparing = on");
         }
-        link.run(link.named(script()));
-        configure.run();
+        Dependents.noteInstalled(link, () -> {
+            link.run(link.named(script()));
+            configure.run();
+        });
         if (former) {
             link.run(link.named(script("upgrade")));
         }

@@ -163,6 +163,8 @@ BEGIN
     -- It cannot run inside another statement, where a deferred trigger may be forbidden.
     IF NOT nested AND statement ~* 'detach.*concurrently' AND @mirror@.message_prefix() IS NOT NULL THEN
       INSERT INTO @mirror@.at_commit DEFAULT VALUES;
+      -- It will overwrite who attached its partition, and only its text says which that is.
+      PERFORM set_config('@mirror@.attachers', jsonb_object_agg(inhrelid, xmin)::text, true) FROM pg_inherits;
     END IF;
   END IF;
 END $$;

@@ -300,7 +300,8 @@ BEGIN
   PERFORM @mirror@.announce(root) FROM @mirror@.affected_by(ARRAY(SELECT inhparent FROM pg_inherits WHERE inhdetachpending)) root;
   -- The second half has no snapshot from before, so keep_found does not see the partition go, and its drop would find it astray.
   INSERT INTO @mirror@.findings SELECT pg_current_xact_id(), pg_current_wal_insert_lsn(), -inhrelid::bigint,
-    jsonb_build_object('overwritten', '[]'::jsonb, 'attacher', xmin::text::bigint, 'view', NULL)
+    jsonb_build_object('overwritten', '[]'::jsonb, 'view', NULL, 'attacher',
+      coalesce(nullif(current_setting('@mirror@.attachers', true), '')::jsonb ->> inhrelid::text, xmin::text)::bigint)
   FROM pg_inherits WHERE inhdetachpending AND xmin = xid(pg_current_xact_id());
   RETURN NULL;
 END $$;

@@ -1,22 +1,31 @@
 -- Slows writes while the mirror is far behind, and then refuses them.
 -- PostgreSQL does not say where in the log an open transaction began. So capture notes its own transaction's number at
 -- each eighth of the bound: all lower numbers had begun by that place. The last six marks reach back over half the bound.
-CREATE OR REPLACE FUNCTION @mirror@.mark_log () RETURNS void LANGUAGE sql AS $$
-  SELECT @mirror@.keep('log_marks', jsonb_object_agg(place, xid) || jsonb_build_object(pg_current_wal_lsn(), pg_current_xact_id()::text))
-  FROM (SELECT key::pg_lsn, value FROM jsonb_each_text('{"0/0": "0"}' || @mirror@.log_marks())
-    WHERE key::pg_lsn <= pg_current_wal_lsn() ORDER BY 1 DESC LIMIT 5) marks(place, xid)
-  HAVING pg_current_wal_lsn() - max(place) > (@mirror@.settings() ->> 'max_backlog')::bigint / 8
-$$;
+-- They are rows, since an event trigger may refuse capture's DDL.
+CREATE UNLOGGED TABLE IF NOT EXISTS @mirror@.marks (place pg_lsn NOT NULL, writer xid8 NOT NULL);
+
+CREATE OR REPLACE FUNCTION @mirror@.mark_log () RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+  INSERT INTO @mirror@.marks SELECT pg_current_wal_lsn(), pg_current_xact_id() WHERE NOT EXISTS (SELECT FROM @mirror@.marks
+    WHERE pg_current_wal_lsn() - place BETWEEN 0 AND (@mirror@.settings() ->> 'max_backlog')::bigint / 8);
+  IF NOT FOUND THEN RETURN; END IF;
+  -- A restored dump brings the marks of another log.
+  DELETE FROM @mirror@.marks WHERE place NOT IN (SELECT place FROM @mirror@.marks
+    WHERE place <= pg_current_wal_lsn() AND writer <= pg_current_xact_id() ORDER BY 1 DESC LIMIT 6);
+END $$;
 
 -- How much more log may be written until then. Log that the mirror has confirmed counts only while a transaction, open or
--- prepared, has lasted for half the bound. Without one the slot's restart point merely trails, and will move by itself.
+-- prepared, has lasted for half the bound, or may have: capture makes no marks while it is stopped and falls that far behind.
+-- Otherwise the slot's restart point merely trails, and will move by itself.
 -- No row means that no log is held for this database: it is a copy, or the
 -- slot is lost. Of max_slot_wal_keep_size, half is left for running statements and for what the guard cannot refuse.
 CREATE OR REPLACE FUNCTION @mirror@.log_room () RETURNS TABLE (backlog bigint, by_setting bigint, by_server bigint) LANGUAGE sql STABLE AS $$
   SELECT (pg_current_wal_lsn() - confirmed_flush_lsn)::bigint,
     (@mirror@.settings() ->> 'max_backlog')::bigint - (pg_current_wal_lsn() - CASE WHEN EXISTS (
-      SELECT FROM jsonb_each_text(@mirror@.log_marks()) WHERE value::xid8 > pg_snapshot_xmin(pg_current_snapshot())
-        AND pg_current_wal_lsn() - key::pg_lsn > (@mirror@.settings() ->> 'max_backlog')::bigint / 2)
+      SELECT FROM @mirror@.marks WHERE writer > pg_snapshot_xmin(pg_current_snapshot())
+        AND pg_current_wal_lsn() - place > (@mirror@.settings() ->> 'max_backlog')::bigint / 2)
+      OR pg_current_wal_lsn() - confirmed_flush_lsn > (@mirror@.settings() ->> 'max_backlog')::bigint / 2
+        AND EXISTS (SELECT FROM pg_snapshot_xip(pg_current_snapshot()))
       THEN restart_lsn ELSE confirmed_flush_lsn END)::bigint,
     (safe_wal_size - (pg_current_wal_lsn() - restart_lsn)::bigint) / 2
   FROM pg_get_replication_slots() JOIN pg_database d ON d.oid = datoid
@@ -47,7 +56,6 @@ DECLARE
   body text;
 BEGIN
   LOCK TABLE @mirror@.install_lock IN SHARE UPDATE EXCLUSIVE MODE NOWAIT;
-  PERFORM @mirror@.mark_log();
   -- Reading a setting is the dearest part, so only a session that may have other settings than this one does it.
   SELECT format('SELECT pg_catalog.pg_lsn_ge(pg_catalog.pg_current_wal_lsn(), %L)' ||
       ' OR (pg_catalog.timestamptz_gt(pg_catalog.pg_conf_load_time(), %L) OR pg_catalog.timestamptz_ne(pg_catalog.pg_postmaster_start_time(), %L))' ||

@@ -120,9 +120,31 @@ CREATE OR REPLACE FUNCTION @mirror@.identity_clash (root oid) RETURNS text LANGU
 BEGIN RETURN @mirror@.broken_by_full(root, false);
 END $$;
 
+-- PostgreSQL 18 refuses to update a published table with REPLICA IDENTITY FULL and a stored generated column, unless the
+-- publication has an option that earlier versions lack. Nothing of ours runs between pg_upgrade and the first update. But its
+-- check stops at a column of this type, and names it.
+CREATE OR REPLACE FUNCTION @mirror@.stop_pg_upgrade (root oid) RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+  IF current_setting('server_version_num')::int >= 180000 OR to_regclass('@mirror@.uninstall_before_pg_upgrade') IS NOT NULL
+    OR NOT EXISTS (SELECT FROM pg_attribute WHERE attrelid = root AND attgenerated = 's' AND NOT attisdropped) THEN RETURN; END IF;
+  IF EXISTS (SELECT FROM pg_class WHERE oid = ANY (ARRAY(SELECT @mirror@.leaves(root))) AND relreplident = 'f') THEN
+    -- Whoever else is creating it would keep this DDL waiting.
+    IF NOT pg_try_advisory_xact_lock('@mirror@'::regnamespace::oid::int, 0) THEN RETURN; END IF;
+    CREATE UNLOGGED TABLE IF NOT EXISTS @mirror@.uninstall_before_pg_upgrade (run_tidewater_postgres_uninstall regproc);
+    GRANT SELECT ON @mirror@.uninstall_before_pg_upgrade TO PUBLIC;
+  END IF;
+END $$;
+
 -- Sets a leaf's identity, or gives it back the one that it had. Returns its note as it must then be.
 -- A spare FULL that does no harm is not worth a wait for an exclusive lock, as behind pg_dump. Capture sees to it later.
-CREATE OR REPLACE FUNCTION @mirror@.fit_identity (root oid, key smallint[], leaf pg_class, wanted boolean, full_may_stay boolean, INOUT note @mirror@.table_note) LANGUAGE plpgsql AS $$
+CREATE OR REPLACE FUNCTION @mirror@.fit_identity (
+  root oid,
+  key smallint[],
+  leaf pg_class,
+  wanted boolean,
+  full_may_stay boolean,
+  INOUT note @mirror@.table_note
+) LANGUAGE plpgsql AS $$
 DECLARE
   own "char";
   own_index name;

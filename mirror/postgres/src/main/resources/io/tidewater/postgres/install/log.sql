@@ -10,7 +10,8 @@ BEGIN
     RAISE object_not_in_prerequisite_state USING
       MESSAGE = 'the mirror has not yet seen this server since it started', HINT = '`tidewater status` says why.';
   END IF;
-  RETURN pg_current_wal_insert_lsn() - '0/0' + (@mirror@.history() ->> 'position_shift')::bigint;
+  -- Without a shift it adds one, by which the mirror tells this from a plain place in the log. Such a place may be a restored server's.
+  RETURN pg_current_wal_insert_lsn() - '0/0' + greatest((@mirror@.history() ->> 'position_shift')::bigint, 1);
 END $$;
 
 -- Most other encodings allow text that has no form in UTF-8, and so cannot reach capture.

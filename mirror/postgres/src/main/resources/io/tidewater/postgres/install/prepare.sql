@@ -119,6 +119,7 @@ BEGIN
     END IF;
     unfit := unfit OR (wanted AND @mirror@.lacks_identity(part.oid));
   END LOOP;
+  IF wanted THEN PERFORM @mirror@.stop_pg_upgrade(root); END IF;
   -- A partition has brought a deferrable key, so those that this DDL has not locked must log their old rows too.
   IF wanted AND NOT patiently AND key <> @mirror@.declared_key(root) THEN
     PERFORM @mirror@.emit(json_build_object('kind', 'doubted', 'oid', root::bigint))

@@ -14,9 +14,11 @@ BEGIN
       ('SELECT', 'TABLE @mirror@.at_commit', 'PUBLIC'),
       ('SELECT', 'TABLE @mirror@.commit_hook', 'PUBLIC'),
       ('SELECT', 'TABLE @mirror@.findings', 'PUBLIC'),
+      ('SELECT', 'TABLE @mirror@.marks', 'PUBLIC'),
       ('SELECT', 'TABLE @mirror@.receipts', 'PUBLIC'),
       ('SELECT', 'TABLE @mirror@.scratch', 'PUBLIC'),
-      ('SELECT', 'TABLE @mirror@.view_locks', 'PUBLIC')),
+      ('SELECT', 'TABLE @mirror@.view_locks', 'PUBLIC')
+      UNION ALL SELECT 'SELECT', 'TABLE ' || blocker, 'PUBLIC' FROM to_regclass('@mirror@.uninstall_before_pg_upgrade') blocker WHERE blocker IS NOT NULL),
     granted AS (
       SELECT privilege_type, object, CASE grantee WHEN 0 THEN 'PUBLIC' ELSE grantee::regrole::text END
       FROM pg_namespace n, LATERAL (
@@ -41,7 +43,7 @@ END $$;
 DO $$
 DECLARE own regclass;
 BEGIN
-  FOREACH own IN ARRAY '{@mirror@.at_commit, @mirror@.commit_hook, @mirror@.findings, @mirror@.receipts, @mirror@.scratch, @mirror@.view_locks}'::regclass[] LOOP
+  FOREACH own IN ARRAY '{@mirror@.at_commit, @mirror@.commit_hook, @mirror@.findings, @mirror@.marks, @mirror@.receipts, @mirror@.scratch, @mirror@.view_locks}'::regclass[] LOOP
     IF NOT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = own AND tgname = 'refuse') THEN
       EXECUTE format('CREATE TRIGGER refuse BEFORE INSERT OR UPDATE OR DELETE ON %s
         WHEN (NOT has_schema_privilege(%L, %L)) EXECUTE FUNCTION @mirror@.refuse()', own, '@mirror@', 'CREATE');

@@ -41,7 +41,7 @@ FROM
       'aliases',
       'remembered',
       'refusals',
-      'log_marks'
+      'wide_positions'
     ]
   ) name
 WHERE

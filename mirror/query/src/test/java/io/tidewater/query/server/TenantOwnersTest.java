@@ -549,7 +549,7 @@ class TenantOwnersTest {
                 SourceAccess.IDENTITY,
                 "first",
                 SourceAccess.Kind.ROLE.entry(ana),
-                Json.text(new Role(ana, "ana", false, false, true, true, true, false, true, -1, Map.of(), List.of())),
+                Json.text(new Role(ana, "ana", false, false, true, true, false, true, -1, Map.of(), List.of())),
                 SourceAccess.Kind.RELATION.entry(TenantHistory.ORDERS_OID),
                 Json.text(new RelationAccess(
                         2200, 10, Grantees.of(ana), Map.of(), false, true, false, List.of(policy)))));

@@ -185,7 +185,7 @@ class WokenNodeTest {
                 SourceAccess.IDENTITY,
                 "first",
                 Kind.ROLE.entry(ANA),
-                Json.text(new Role(ANA, "ana", false, false, true, true, true, false, true, -1, Map.of(), List.of())),
+                Json.text(new Role(ANA, "ana", false, false, true, true, false, true, -1, Map.of(), List.of())),
                 Kind.RELATION.entry(TABLE),
                 Json.text(
                         new RelationAccess(2200, 10, Grantees.of(reader), Map.of(), false, false, false, List.of()))));

@@ -32,4 +32,15 @@ public record AccessList(List<User> users) {
         return new AccessList(
                 users.stream().filter(user -> !user.name().equals(name)).toList());
     }
+
+    /** Its users that a later list still has, with their later secrets, and only what both lists grant them. */
+    AccessList narrowedTo(AccessList later) {
+        return new AccessList(users.stream()
+                .flatMap(user -> later
+                        .user(user.name())
+                        .filter(same -> same.id().equals(user.id()))
+                        .map(same -> same.withGrants(user.grants().commonWith(same.grants())))
+                        .stream())
+                .toList());
+    }
 }

@@ -2,8 +2,10 @@ package io.tidewater.table.access;
 
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
+import com.google.common.collect.Streams;
 import io.tidewater.base.Environment;
 import io.tidewater.base.Json;
+import io.tidewater.base.NodeContext;
 import io.tidewater.base.Position;
 import io.tidewater.base.UserError;
 import io.tidewater.objects.Listing;
@@ -11,22 +13,31 @@ import io.tidewater.objects.ObjectInfo;
 import io.tidewater.objects.ObjectStore;
 import io.tidewater.objects.Retries;
 import io.tidewater.objects.StoreException;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The access list as numbered objects, {@code access/1}, {@code access/2} and so on. Each holds the whole list and is
  * created only if absent, so two changes never overwrite one another. None is ever deleted. Each change is
  * stored under two numbers and readers list, so no one object that the store loses can undo or hide it. A reader
- * that finds the newest gone puts it back. Any thread may call.
+ * that finds the newest gone puts it back. One that has restarted since repeats only what that took away, since the bucket
+ * may have been restored, and a later grant could name another table there. Any thread may call.
  *
  * <p>An empty object such as {@code access/3.1234} dates a change by the mirror's position.
  */
 public final class AccessStore {
     private static final String PREFIX = "access/";
     private static final int FORMAT = 3;
+    private static final int MAX_SEEN_IDS = 1000;
+    private static final Logger LOG = LoggerFactory.getLogger(AccessStore.class);
 
     /** @param id lets a writer whose reply was lost recognize its own revision */
     record Revision(int format, long number, UUID id, AccessList list) {}
@@ -42,7 +53,28 @@ public final class AccessStore {
     private volatile Dates dates = new Dates(0, List.of());
     private volatile Revision newest = new Revision(FORMAT, 0, new UUID(0, 0), AccessList.EMPTY);
 
+    private final Optional<Path> file;
+    private volatile Optional<SeenUsers> seenBeforeStart;
+    private List<UUID> seenIds;
+    private CompletableFuture<Void> writing = CompletableFuture.completedFuture(null);
+
     public AccessStore(ObjectStore store, Environment environment) {
+        this(store, environment, Optional.empty());
+    }
+
+    /** One that keeps the newest list in the node's folder too. */
+    public AccessStore(ObjectStore store, NodeContext node) {
+        this(
+                store,
+                node.environment(),
+                Optional.of(
+                        node.self().dataDir().resolve("users-" + node.config().id())));
+    }
+
+    AccessStore(ObjectStore store, Environment environment, Optional<Path> file) {
+        this.file = file;
+        seenBeforeStart = file.flatMap(SeenUsers::read);
+        seenIds = seenBeforeStart.map(SeenUsers::earlier).orElse(List.of());
         this.store = store;
         this.environment = environment;
         bulletins = new AccessBulletins(store, environment);
@@ -69,7 +101,19 @@ public final class AccessStore {
      * @throws StoreException if the store gives no answer
      */
     public AccessList refresh() {
+        seenBeforeStart.ifPresent(this::repeatLostRevocations);
         return head().list();
+    }
+
+    private void repeatLostRevocations(SeenUsers seen) {
+        var other = new AccessStore(store, environment);
+        Revision stored = other.head();
+        if (seen.follows(stored)
+                && !stored.list().narrowedTo(seen.revision().list()).equals(stored.list())) {
+            LOG.warn("The bucket lacks the last changes to the users. What those took away is taken away again.");
+            other.update(list -> list.narrowedTo(seen.revision().list()));
+        }
+        seenBeforeStart = Optional.empty();
     }
 
     /** Stores a change to the newest list, asking again if another change came first. */
@@ -144,7 +188,7 @@ public final class AccessStore {
                         .map(this::read)
                         .flatMap(Optional::stream)
                         .findFirst()
-                        .map(this::adopt)
+                        .map(found -> adopt(found, predecessors(found)))
                         .orElse(known);
     }
 
@@ -155,9 +199,26 @@ public final class AccessStore {
         }
     }
 
-    private synchronized Revision adopt(Revision found) {
+    /** One of the two before it is of the previous change, which this node may have missed. */
+    private List<UUID> predecessors(Revision found) {
+        return LongStream.of(found.number() - 1, found.number() - 2)
+                .filter(number -> file.isPresent() && number > newest.number())
+                .mapToObj(number -> read(key(number)))
+                .flatMap(Optional::stream)
+                .map(Revision::id)
+                .toList();
+    }
+
+    private synchronized Revision adopt(Revision found, List<UUID> predecessors) {
         if (found.number() > newest.number()) {
             newest = found;
+            seenIds = Streams.concat(Stream.of(found.id()), predecessors.stream(), seenIds.stream())
+                    .distinct()
+                    .limit(MAX_SEEN_IDS)
+                    .toList();
+            var seen = new SeenUsers(found, seenIds);
+            // A disk that hangs must not keep a revocation from taking effect.
+            file.ifPresent(path -> writing = writing.thenRunAsync(() -> seen.write(path), environment.io()));
         }
         return newest;
     }

@@ -90,4 +90,13 @@ public record Grants(
                 feedsLeft,
                 Sets.intersection(unrestricted, Sets.union(tablesLeft.tableIds(), feedsLeft.tableIds())));
     }
+
+    Grants commonWith(Grants other) {
+        return new Grants(
+                false,
+                asSource && other.asSource,
+                tables.commonWith(other.tables),
+                feeds.commonWith(other.feeds),
+                Sets.intersection(unrestricted, other.unrestricted));
+    }
 }

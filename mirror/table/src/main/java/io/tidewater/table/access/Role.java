@@ -1,18 +1,19 @@
 package io.tidewater.table.access;
 
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import java.util.List;
 import java.util.Map;
 
 /**
  * A role of the source.
  *
- * @param hasHadLogin whether any look has found it with {@code LOGIN}, or with a password
  * @param hasExpired whether its {@code VALID UNTIL} has passed
  * @param mayConnect whether it has {@code CONNECT} on the mirrored database
  * @param connectionLimit -1 for none
  * @param settings what {@code ALTER ROLE … SET} has given it in the mirrored database, by lower-case name
  * @param memberships the direct ones, with that of the database's owner in {@code pg_database_owner}
  */
+@JsonIgnoreProperties("has_had_login") // Formats up to 4 have it.
 public record Role(
         long oid,
         String name,
@@ -20,7 +21,6 @@ public record Role(
         boolean bypassesRowSecurity,
         boolean inherits,
         boolean canLogIn,
-        boolean hasHadLogin,
         boolean hasExpired,
         boolean mayConnect,
         int connectionLimit,
@@ -32,24 +32,8 @@ public record Role(
      */
     public record Membership(long role, boolean inherit, boolean set) {}
 
-    /** Whether the source has shut it out. A group, which never could log in, is shut out only by expiring. */
+    /** Whether the source would refuse its login. The catalog does not tell a group from a role that was disabled. */
     public boolean isLockedOut() {
-        return hasExpired || (hasHadLogin && !(canLogIn && mayConnect));
-    }
-
-    public Role withFormerLogin() {
-        return new Role(
-                oid,
-                name,
-                superuser,
-                bypassesRowSecurity,
-                inherits,
-                canLogIn,
-                true,
-                hasExpired,
-                mayConnect,
-                connectionLimit,
-                settings,
-                memberships);
+        return hasExpired || !canLogIn || !mayConnect;
     }
 }

@@ -43,4 +43,12 @@ public record Selection(boolean all, Set<String> schemas, Set<Integer> tableIds)
                 : new Selection(
                         all, Sets.difference(schemas, fewer.schemas), Sets.difference(tableIds, fewer.tableIds));
     }
+
+    Selection commonWith(Selection other) {
+        if (all != other.all) {
+            return all ? other : this;
+        }
+        return new Selection(
+                all, Sets.intersection(schemas, other.schemas), Sets.intersection(tableIds, other.tableIds));
+    }
 }

@@ -3,15 +3,18 @@ package io.tidewater.table.access;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.util.concurrent.MoreExecutors;
 import io.tidewater.base.Environment;
 import io.tidewater.objects.ObjectInfo;
-import io.tidewater.testkit.KnownBug;
 import io.tidewater.testkit.MemoryStore;
+import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -92,15 +95,37 @@ class AccessStoreTest {
     }
 
     @Test
-    @KnownBug(
-            value = "With no query node running, losing both objects of the newest change undoes it",
-            failsWith = "ben")
-    void twoLostObjectsBringNoUserBack() {
-        open().update(list -> list.with(user("ben")));
-        open().update(list -> list.without("ben"));
+    void aNodesFolderRepeatsLostRevocationsButNoLostGrant(@TempDir Path folder) {
+        User ana = user("ana").withGrants(tables(1, 2));
+        open().update(list -> list.with(ana).with(user("ben")));
+        open().update(list ->
+                list.without("ben").with(ana.withGrants(tables(2, 3))).with(user("cy")));
+        startNode(folder);
         store.list("access/", "access/000000000002", 10).forEach(object -> store.delete(object.key()));
 
-        assertThat(open().refresh().users()).isEmpty();
+        assertThat(startNode(folder).users()).containsExactly(ana.withGrants(tables(2)));
+        assertThat(open().refresh().users()).containsExactly(ana.withGrants(tables(2)));
+    }
+
+    @Test
+    void anOldFolderUndoesNoLaterChange(@TempDir Path folder) {
+        open().update(list -> list.with(user("ana")));
+        open().update(list -> list.with(user("ben")));
+        open().update(list -> list.without("ana"));
+        startNode(folder);
+        store.list("access/", "access/000000000002", 10).forEach(object -> store.delete(object.key()));
+        open().update(list -> list.with(user("cy")));
+
+        assertThat(startNode(folder).users()).map(User::name).containsExactly("ana", "cy");
+    }
+
+    private AccessList startNode(Path folder) {
+        Environment atOnce = Environment.onThreads(MoreExecutors.newDirectExecutorService(), Environment.SYSTEM.cpu());
+        return new AccessStore(store, atOnce, Optional.of(folder.resolve("users"))).refresh();
+    }
+
+    private static Grants tables(Integer... ids) {
+        return new Grants(Selection.ofTables(Set.of(ids)), Selection.NONE);
     }
 
     @Test

@@ -159,8 +159,7 @@ class MigratedRulesIT {
         update(
                 live,
                 "SET tidewater.min_position = "
-                        + rows(admin, "SELECT pg_current_wal_insert_lsn() - '0/0'")
-                                .getFirst());
+                        + rows(admin, TestCluster.WRITTEN_SO_FAR).getFirst());
         rows(live, "SELECT tidewater_position()");
     }
 

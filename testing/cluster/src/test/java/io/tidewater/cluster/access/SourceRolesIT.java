@@ -275,13 +275,15 @@ class SourceRolesIT {
     }
 
     @Test
-    void aRoleThatTheSourceLocksOutIsLockedOutHereButAGroupIsNot() throws SQLException {
+    void aRoleThatTheSourceLocksOutIsLockedOutHereAndSoIsAGroup() throws SQLException {
         change(
                 "CREATE ROLE shut LOGIN; CREATE ROLE named LOGIN; CREATE ROLE crowd; GRANT SELECT ON plain TO shut, crowd");
+        var group = new MirrorUser(cluster, "crowd", "--as-source");
+        assertThatThrownBy(() -> group.connect("live").close()).hasMessageContaining("not permitted to log in");
         var user = new MirrorUser(cluster, "shut", "--as-source");
         try (Connection open = user.connect("live");
                 Connection granted = new MirrorUser(cluster, "named", "plain", "tickets").connect("live");
-                Connection group = new MirrorUser(cluster, "crowd", "--as-source").connect("live")) {
+                Connection owner = cluster.mirror("live")) {
             for (List<String> lockAndUnlock : List.of(
                     List.of("ALTER ROLE shut NOLOGIN", "ALTER ROLE shut LOGIN"),
                     List.of("ALTER ROLE shut VALID UNTIL '2001-01-01'", "ALTER ROLE shut VALID UNTIL 'infinity'"),
@@ -292,9 +294,9 @@ class SourceRolesIT {
                 String unlock = lockAndUnlock.getLast();
                 try {
                     update(
-                            group,
+                            owner,
                             "SET tidewater.min_position = " + commit(List.of(lock, lock.replace("shut", "named"))));
-                    assertThat(outcome(group, "TABLE plain")).as(lock).isEqualTo("[1]");
+                    assertThat(outcome(owner, "TABLE plain")).as(lock).isEqualTo("[1]");
                     assertThat(outcome(open, "TABLE plain")).as(lock).isEqualTo("28000");
                     assertThatThrownBy(() -> user.connect("live").close())
                             .hasMessageContaining("not permitted to log in");
@@ -302,10 +304,10 @@ class SourceRolesIT {
                     assertThat(outcome(granted, "TABLE plain")).as(lock).isEqualTo("[1]");
                 } finally {
                     update(
-                            group,
+                            owner,
                             "SET tidewater.min_position = " + commit(List.of(unlock, unlock.replace("shut", "named"))));
                 }
-                assertThat(outcome(group, "TABLE plain")).as(unlock).isEqualTo("[1]");
+                assertThat(outcome(owner, "TABLE plain")).as(unlock).isEqualTo("[1]");
                 assertThat(outcome(open, "TABLE plain")).as(unlock).isEqualTo("[1]");
             }
         }
@@ -1005,8 +1007,7 @@ class SourceRolesIT {
             update(admin, statement);
         }
         update(admin, "GRANT SELECT ON tickets TO PUBLIC");
-        String position =
-                rows(admin, "SELECT pg_current_wal_insert_lsn() - '0/0'").getFirst();
+        String position = rows(admin, TestCluster.WRITTEN_SO_FAR).getFirst();
         update(admin, "GRANT SELECT ON tickets TO PUBLIC");
         return position;
     }

@@ -290,8 +290,7 @@ class ToolsIT {
                 update(
                         mirror,
                         "SET tidewater.min_position = "
-                                + rows(source, "SELECT pg_current_wal_insert_lsn() - '0/0'")
-                                        .getFirst());
+                                + rows(source, TestCluster.WRITTEN_SO_FAR).getFirst());
                 Object expected = rowsOrState(Answer.of(source, read));
                 Eventually.until("it is copied", () -> {
                     Object ours = rowsOrState(Answer.of(mirror, read));
@@ -353,8 +352,7 @@ class ToolsIT {
                 update(
                         mirror,
                         "SET tidewater.min_position = "
-                                + rows(source, "SELECT pg_current_wal_insert_lsn() - '0/0'")
-                                        .getFirst());
+                                + rows(source, TestCluster.WRITTEN_SO_FAR).getFirst());
                 assertThat(rows(mirror, "SELECT sum(n) FROM past.a"))
                         .isEqualTo(rows(source, "SELECT sum(n) FROM past.a"));
             }
@@ -407,8 +405,7 @@ class ToolsIT {
                 update(
                         mirror,
                         "SET tidewater.min_position = "
-                                + rows(source, "SELECT pg_current_wal_insert_lsn() - '0/0'")
-                                        .getFirst());
+                                + rows(source, TestCluster.WRITTEN_SO_FAR).getFirst());
                 Object expected = rowsOrState(Answer.of(source, cast));
                 assertThat(rowsOrState(Answer.of(mirror, cast))).as(change).isIn(expected, "55000");
                 Eventually.until(
@@ -434,8 +431,7 @@ class ToolsIT {
                 update(
                         mirror,
                         "SET tidewater.min_position = "
-                                + rows(source, "SELECT pg_current_wal_insert_lsn() - '0/0'")
-                                        .getFirst());
+                                + rows(source, TestCluster.WRITTEN_SO_FAR).getFirst());
                 assertThat(rowsOrState(Answer.of(mirror, cast))).as(namesake).isIn("0A000", "55000");
                 Eventually.until(
                         "the namesake is described",

@@ -9,7 +9,6 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.tidewater.cluster.TestCluster;
 import io.tidewater.testkit.Eventually;
-import io.tidewater.testkit.KnownBug;
 import io.tidewater.testkit.TestNodes;
 import io.tidewater.testkit.TestPostgres;
 import java.io.IOException;
@@ -79,9 +78,9 @@ class RestoredBucketIT {
         cluster.run("start", "store-1").succeeded();
         cluster.run("start", "query-1").succeeded();
 
-        Eventually.until(
-                "the node has started", () -> !read(cluster, "live", USERS).equals("57P03"));
-        assertThat(read(cluster, "live", USERS)).doesNotContain("secret");
+        cluster.awaitStatus(status -> status.problems().toString().contains("until capture confirms"));
+        assertThat(read(cluster, "live", USERS)).isEqualTo("57P03");
+        assertThat(read(cluster, "applied", USERS)).isEqualTo("57P03");
     }
 
     /** With no folder left, the slot tells. */
@@ -105,7 +104,6 @@ class RestoredBucketIT {
     /** Then the database goes back too, on a host that capture has yet to be given. */
     @Test
     @Order(4)
-    @KnownBug(value = "A restored server's log addresses count as reached", failsWith = "the read of its own write")
     void aWriterWaitsUntilCaptureReachesARestoredDatabase() throws Exception {
         try (TestPostgres restored = postgres.baseBackup()) {
             try (Connection source = cluster.source()) {
@@ -119,7 +117,7 @@ class RestoredBucketIT {
                 update(source, "INSERT INTO users VALUES (3)");
                 String written = rows(source, "SELECT pg_current_wal_insert_lsn() - '0/0'")
                         .getFirst();
-                update(live, "SET statement_timeout = '30s'; SET tidewater.min_position = " + written);
+                update(live, "SET statement_timeout = '5s'; SET tidewater.min_position = " + written);
 
                 assertThat(catchThrowable(() -> rows(live, "SELECT id FROM users WHERE id = 3")))
                         .as("the read of its own write")

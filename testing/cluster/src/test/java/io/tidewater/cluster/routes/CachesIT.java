@@ -112,7 +112,7 @@ class CachesIT {
 
     private void change(Connection writer, List<Twins> sessions) throws SQLException {
         update(writer, any(CHANGES).formatted(any(TABLES)));
-        String position = rows(writer, "SELECT pg_current_wal_lsn() - '0/0'").getFirst();
+        String position = rows(writer, TestCluster.WRITTEN_SO_FAR).getFirst();
         for (Twins session : sessions) {
             update(session.mirror(), "SET tidewater.min_position = " + position);
         }

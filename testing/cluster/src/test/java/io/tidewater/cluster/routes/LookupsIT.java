@@ -58,8 +58,7 @@ class LookupsIT {
                 for (int round = 0; round < ROUNDS; round++) {
                     Connection mirror = mirrors.get(round % 3 / 2);
                     update(source, queries.changes());
-                    String position =
-                            rows(source, "SELECT pg_current_wal_lsn() - '0/0'").getFirst();
+                    String position = rows(source, TestCluster.WRITTEN_SO_FAR).getFirst();
                     update(mirror, "SET tidewater.min_position = " + position);
                     for (Connection session : List.of(source, mirrors.getFirst(), mirrors.getLast())) {
                         update(session, SETTINGS.get(round % SETTINGS.size()));

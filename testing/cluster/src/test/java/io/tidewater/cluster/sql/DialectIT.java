@@ -116,8 +116,8 @@ class DialectIT {
                 views.add(Probe.of("TABLE v" + views.size()));
             }
         }
-        String position = TestCluster.rows(pair.source(), "SELECT pg_current_wal_insert_lsn() - '0/0'")
-                .getFirst();
+        String position =
+                TestCluster.rows(pair.source(), TestCluster.WRITTEN_SO_FAR).getFirst();
         TestCluster.update(pair.live(), "SET tidewater.min_position = " + position);
         return views;
     }

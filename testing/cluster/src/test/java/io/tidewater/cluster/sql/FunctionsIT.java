@@ -513,8 +513,7 @@ class FunctionsIT {
         update(
                 live,
                 "SET tidewater.min_position = "
-                        + rows(source, "SELECT pg_current_wal_insert_lsn() - '0/0'")
-                                .getFirst());
+                        + rows(source, TestCluster.WRITTEN_SO_FAR).getFirst());
     }
 
     private static void assertSame(String query) {

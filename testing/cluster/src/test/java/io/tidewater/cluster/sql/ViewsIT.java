@@ -391,8 +391,7 @@ class ViewsIT {
         update(
                 live,
                 "SET tidewater.min_position = "
-                        + rows(source, "SELECT pg_current_wal_insert_lsn() - '0/0'")
-                                .getFirst());
+                        + rows(source, TestCluster.WRITTEN_SO_FAR).getFirst());
         rows(live, "SELECT tidewater_position()");
     }
 
