@@ -14,3 +14,5 @@
 
 **Limit.** Spark still rounds a result that needs over 38 digits, and columns that the source itself declares so wide.
 It casts a default of `lag` to its column's type too. Both happen in Spark's own arithmetic, on exact values, and the catalog sees no query. Only serving no column as a `decimal` would end them.
+
+**So it is a requirement on the engine.** Spark 4.1 was tried on seven expressions of 38 digits. With its defaults, five were rounded silently. With `allowPrecisionLoss=false` and `retainFractionDigitsOnTruncate=true`, four were exact, two failed with an error, and a product with 40 decimals was still rounded. The manual's command has both settings.

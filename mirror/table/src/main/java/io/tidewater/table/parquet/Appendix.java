@@ -29,11 +29,11 @@ public final class Appendix {
     /**
      * The bytes that follow those.
      *
-     * @param footer the file's bytes from {@link #offset} on
+     * @param footer the file's bytes from {@link #offset} on, which the caller has tested
      * @param blocks the columns' values, in one block for each row group
      */
     public static byte[] of(DataFile file, byte[] footer, List<Column> columns, Iterator<RowBlock> blocks) {
-        FileMetaData metadata = parse(FooterChecksum.read(file, (_, _) -> footer));
+        FileMetaData metadata = parse(footer);
         Set<String> names =
                 metadata.getSchema().stream().map(SchemaElement::getName).collect(Collectors.toSet());
         List<SchemaElement> fields = columns.stream()

@@ -28,9 +28,10 @@ public final class CheckedRanges {
     public CheckedRanges(DataFile file, ByteSource source) {
         this.object = file.object();
         ByteSource tail = source.fetched(file.indexOffset(), file.length() - file.indexOffset());
-        byte[] footer = FooterChecksum.read(file, tail);
+        FileIndex index = FileIndex.read(file, tail);
+        byte[] footer = FooterChecksum.read(file, index, tail);
         this.chunks = Stream.concat(
-                        FileIndex.read(file, tail).rowGroups().stream()
+                        index.rowGroups().stream()
                                 .flatMap(group -> group.chunks().stream())
                                 .map(chunk -> new Checked(chunk.offset(), chunk.length(), chunk.checksum())),
                         Stream.of(new Checked(

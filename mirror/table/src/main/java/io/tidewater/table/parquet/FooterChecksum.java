@@ -27,17 +27,24 @@ public final class FooterChecksum {
     }
 
     /** @param footer a file's bytes after its index */
-    public static boolean isSound(byte[] footer) {
+    static boolean isSound(byte[] footer) {
         int to = footer.length - ParquetWriter.MAGIC.length;
         int at = place(footer, 0, to);
         return Words.littleInt(footer, to - Integer.BYTES) == to - Integer.BYTES
                 && (at < 0 || Arrays.equals(footer, at, at + DIGITS, digits(footer, 0, at, to), 0, DIGITS));
     }
 
+    /** The same, but one without a checksum must also agree with the file's index. */
+    public static boolean isSound(byte[] footer, FileIndex index) {
+        return isSound(footer)
+                && (place(footer, 0, footer.length - ParquetWriter.MAGIC.length) >= 0
+                        || UnsealedFooter.agrees(footer, index));
+    }
+
     /** The file's bytes after its index, if they are sound. */
-    public static byte[] read(DataFile file, ByteSource source) {
+    public static byte[] read(DataFile file, FileIndex index, ByteSource source) {
         byte[] footer = source.read(file.footerOffset(), file.length() - file.footerOffset());
-        if (!isSound(footer)) {
+        if (!isSound(footer, index)) {
             throw new CorruptDataException("The footer of a file is damaged").in(file.object());
         }
         return footer;

@@ -27,8 +27,9 @@ public record Redaction(List<ColumnChunk> blanked, int tailOffset, byte[] tail, 
     /** Makes one read. */
     public static Redaction keeping(Set<Integer> columnIds, DataFile file, ByteSource source) {
         ByteSource fetched = source.fetched(file.indexOffset(), file.length() - file.indexOffset());
-        byte[] stored =
-                Arrays.copyOf(FooterChecksum.read(file, fetched), file.length() - TRAILER_BYTES - file.footerOffset());
+        FileIndex index = FileIndex.read(file, fetched);
+        byte[] stored = Arrays.copyOf(
+                FooterChecksum.read(file, index, fetched), file.length() - TRAILER_BYTES - file.footerOffset());
         byte[] footer = withoutBounds(stored, columnIds);
         byte[] tail = new byte[file.length() - file.indexOffset()];
         // A reader stops at the footer's own end, and ignores the zeros that make up its length.
@@ -40,7 +41,7 @@ public record Redaction(List<ColumnChunk> blanked, int tailOffset, byte[] tail, 
                 tail.length - TRAILER_BYTES,
                 TRAILER_BYTES);
         return new Redaction(
-                FileIndex.read(file, fetched).rowGroups().stream()
+                index.rowGroups().stream()
                         .flatMap(group -> group.chunks().stream())
                         .filter(chunk -> !columnIds.contains(chunk.stats().columnId()))
                         .toList(),

@@ -148,7 +148,7 @@ final class StandardFooter {
         return !(field.isSetLogicalType() && field.getLogicalType().isSetUUID());
     }
 
-    private static Statistics describe(SchemaElement field, ColumnStats stats, PhysicalType type) {
+    static Statistics describe(SchemaElement field, ColumnStats stats, PhysicalType type) {
         Statistics statistics = new Statistics().setNull_count(stats.nullCount());
         Value min = stats.min();
         Value max = stats.max();

@@ -47,7 +47,9 @@ public record Damage(Extent extent, int checksum) {
             }
         }
         byte[] footer = stored.read(file.footerOffset(), file.length() - file.footerOffset());
-        return FooterChecksum.isSound(footer) ? Optional.empty() : Optional.of(of(file, file.footerOffset(), footer));
+        return FooterChecksum.isSound(footer, index)
+                ? Optional.empty()
+                : Optional.of(of(file, file.footerOffset(), footer));
     }
 
     /** The same for a range that ends with its own checksum. */

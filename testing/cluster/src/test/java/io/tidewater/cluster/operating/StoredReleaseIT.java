@@ -61,6 +61,7 @@ class StoredReleaseIT {
                             "11|delete",
                             "11|insert");
             assertThat(cluster.run("user list").succeeded().out()).contains("ana");
+            assertThat(rowsThroughIceberg(cluster)).isEqualTo("1 3");
 
             cluster.run("resume apply").succeeded();
             update(source, "DELETE FROM items WHERE shipment = 2");
@@ -111,5 +112,17 @@ class StoredReleaseIT {
                                 fresh.node(node.name()).port(),
                                 node.dataDir()))
                         .toList()));
+    }
+
+    /** The footers of those releases have no checksum, and must not be taken for damaged. */
+    private static String rowsThroughIceberg(TestCluster cluster) {
+        return cluster.client(TestCluster.ROOT.resolve(".tools/lake/bin/python").toString(), "-c", """
+                import os
+                from pyiceberg.catalog.rest import RestCatalog
+                catalog = RestCatalog("m", uri=os.environ["TIDEWATER_CATALOG_URI"], token=os.environ["TIDEWATER_CATALOG_TOKEN"])
+                print(*(len(catalog.load_table(("public", name)).scan().to_arrow()) for name in ("kinds", "items")))""")
+                .succeeded()
+                .out()
+                .strip();
     }
 }
