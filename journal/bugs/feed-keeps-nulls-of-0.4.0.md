@@ -1,4 +1,6 @@
-# A feed keeps nulls that 0.4.0 stored (open)
+# A feed keeps nulls that 0.4.0 stored
+
+[Such a null now gets an error](holds-and-first-copies-are-gaps.md).
 
 **Found by** a tester (a model) of the clients, as [the feed's blanked values](widening-blanked-the-feed.md).
 

@@ -1,6 +1,6 @@
 # A table's first copy folds changes, and some readers are not told
 
-**Found by** an independent tester (a model), on feeds. **It is open.** Two fixes were built and run, and neither was kept.
+**Found by** an independent tester (a model), on feeds. Two fixes were built and run, and [the second was later kept](holds-and-first-copies-are-gaps.md).
 
 **How it shows.** A row is inserted and deleted before its table's first copy has ended. A reader with an earlier position gets `72000`. One who starts at 0, goes by time or reads through Iceberg gets the copy's rows, and no error.
 

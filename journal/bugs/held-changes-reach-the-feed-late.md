@@ -1,6 +1,6 @@
 # A held table's changes reach its feed at a later position
 
-**Found by** a model, against the guarantees. **It is open.** Three designs were weighed, and none was built.
+**Found by** a model, against the guarantees. Three designs were weighed, and [the gap was later chosen](holds-and-first-copies-are-gaps.md).
 
 **How it shows.** One transaction writes to a held table and to another. The other's entry has the position of the commit, and the held table's a later one.
 

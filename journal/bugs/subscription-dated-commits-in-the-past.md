@@ -13,3 +13,5 @@
 **What stays.** PostgreSQL does not send the time at which the source itself committed, so the date can still be earlier than that. While capture runs, its commit each second bounds the error.
 
 No exact fix is known. `pg_xact_commit_timestamp` gives the origin's time too, and a subscription's worker fires no statement trigger that could note the time. Dating it by the next local commit only turns too early into too late. Refusing the times in between would refuse nearly all times beside a busy subscription.
+
+[It is now dated when capture reads it](commit-times-only-rise.md).

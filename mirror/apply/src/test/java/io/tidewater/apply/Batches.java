@@ -99,7 +99,7 @@ final class Batches implements Orders.Encoder {
     }
 
     void publish(List<SchemaChange> schemaChanges, List<TableSteps> tables) {
-        Watermark head = new Watermark(new Position(last.through().value() + 1), micros(), 0);
+        Watermark head = new Watermark(new Position(last.through().value() + 1), micros(), micros());
         last = new MetalogEntry(
                 last.through(),
                 head,

@@ -10,6 +10,7 @@ import java.util.concurrent.CompletableFuture;
 /** Whole commits up to {@code last}, which can be published once {@code steps} says that their segments are stored. */
 record Batch(
         Commit last,
+        long freshAsOfMicros,
         SourceCursor cursor,
         List<SchemaChange> schemaChanges,
         CompletableFuture<List<TableSteps>> steps) {}

@@ -49,7 +49,7 @@ final class Batcher implements ChangeSink {
     private Position position = Position.ZERO;
 
     /** The newest commit of the batch that is being gathered. */
-    private record Ending(Commit commit, SourceCursor cursor) {}
+    private record Ending(Commit commit, long freshAsOfMicros, SourceCursor cursor) {}
 
     Batcher(Position position, CommitClock clock, long batchBytes, Uploader uploader, Publisher publisher) {
         this.position = position;
@@ -107,6 +107,11 @@ final class Batcher implements ChangeSink {
     }
 
     @Override
+    public void noteRestart(long startMicros) {
+        clock.noteRestart(startMicros);
+    }
+
+    @Override
     public void commit(long transaction, Position newPosition, long commitTimeMicros, Supplier<SourceCursor> cursor) {
         if (newPosition.isAtOrBefore(position)) {
             throw new IllegalStateException(
@@ -114,13 +119,17 @@ final class Batcher implements ChangeSink {
         }
         position = newPosition;
         Commit commit = new Commit(
-                newPosition, clock.date(newPosition, commitTimeMicros, fall -> describeDatabase(transaction, fall)));
+                newPosition, clock.date(newPosition, commitTimeMicros, note -> describeDatabase(transaction, note)));
         OpenTransaction changes = close(transaction);
         if (changes.hasChunks()) {
             cut();
             changes.spill(uploader);
             publisher.submit(new Batch(
-                    commit, cursor.get(), changes.schemaChanges(newPosition), changes.committedChunks(commit)));
+                    commit,
+                    clock.freshAsOfMicros(),
+                    cursor.get(),
+                    changes.schemaChanges(newPosition),
+                    changes.committedChunks(commit)));
             return;
         }
         changes.copyTo(buffer, commit);
@@ -129,7 +138,7 @@ final class Batcher implements ChangeSink {
             definitionBytes += change instanceof SchemaChange.Define define ? bytesOf(define.table()) : COLUMN_BYTES;
         }
         spare = changes.recycle();
-        ending = new Ending(commit, cursor.get());
+        ending = new Ending(commit, clock.freshAsOfMicros(), cursor.get());
         if (buffer.weight() >= batchBytes || definitionBytes >= DEFINITION_BYTES) {
             cut();
         }
@@ -186,8 +195,12 @@ final class Batcher implements ChangeSink {
     /** Sends the commits gathered so far, if there are any, on their way. */
     void cut() {
         if (ending != null) {
-            publisher.submit(
-                    new Batch(ending.commit(), ending.cursor(), List.copyOf(schemaChanges), uploader.upload(buffer)));
+            publisher.submit(new Batch(
+                    ending.commit(),
+                    ending.freshAsOfMicros(),
+                    ending.cursor(),
+                    List.copyOf(schemaChanges),
+                    uploader.upload(buffer)));
             buffer = uploader.newBuffer();
             schemaChanges.clear();
             definitionBytes = 0;

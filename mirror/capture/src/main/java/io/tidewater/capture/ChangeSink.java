@@ -34,8 +34,11 @@ public interface ChangeSink {
 
     void describeDatabase(long transaction, AttributeChange change);
 
-    /** The next commit has the time at which another database made it, so an early one shows no step of the source's clock. */
+    /** The next commit has the time at which another database made it, which says nothing of when the source did. */
     void noteReplicatedCommit();
+
+    /** The source has started at this time, and may have lost commits that came after the last published one. */
+    void noteRestart(long startMicros);
 
     /** Positions must rise. A commit without changes only moves the position. The cursor is asked for during the call. */
     void commit(long transaction, Position position, long commitTimeMicros, Supplier<SourceCursor> cursor);

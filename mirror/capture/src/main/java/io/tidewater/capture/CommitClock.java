@@ -5,71 +5,110 @@ import io.tidewater.table.metalog.Watermark;
 import io.tidewater.table.schema.AttributeChange;
 import io.tidewater.table.schema.Attributes;
 import io.tidewater.table.schema.ClockFall;
+import io.tidewater.table.schema.Downtime;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 
 /**
- * Keeps the times of commits in the order of their positions, so that a time names one position. A source dates a commit before
- * it takes its place in the log, so the time may lie before that of an earlier commit or heartbeat.
+ * Dates each commit after all commits and heartbeats before it, and never before it was made. So a reader by time misses none,
+ * and a time that has been served keeps its position. Where that makes a commit much later than it may have been made, the times
+ * in between are recorded as having no one position.
  */
 final class CommitClock {
-    /** A larger step back is followed, since a clock that was put right must not leave later commits dated in the future. */
+    /** A source dates a commit before it takes its place in the log, so small delays are usual. */
     private static final long TOLERANCE_MICROS = 1_000_000;
+
+    /** While capture keeps up, it learns the source's time at least this often. */
+    private static final long SILENCE_MICROS = 2_000_000;
 
     private static final int MAX_FALLS = 64;
 
+    private final LongSupplier nowMicros;
     private final Deque<ClockFall> falls = new ArrayDeque<>();
     private long latestMicros;
-    private long committedMicros;
+    private long freshAsOfMicros;
     private boolean nextIsReplicated;
+    private OptionalLong restartMicros = OptionalLong.empty();
 
-    CommitClock(Watermark published) {
+    CommitClock(Watermark published, LongSupplier nowMicros) {
+        this.nowMicros = nowMicros;
         latestMicros = Math.max(published.commitTimeMicros(), published.freshAsOfMicros());
-        committedMicros = published.commitTimeMicros();
+        freshAsOfMicros = published.freshAsOfMicros();
     }
 
     /** A heartbeat tells readers that no commit before this time is still to come. */
     void pass(long micros) {
         latestMicros = Math.max(latestMicros, micros);
+        freshAsOfMicros = micros;
+    }
+
+    /** It follows a clock that is put right, since a time in the future would make stale data pass for fresh. */
+    long freshAsOfMicros() {
+        return freshAsOfMicros;
     }
 
     void noteReplicatedCommit() {
         nextIsReplicated = true;
     }
 
+    void noteRestart(long micros) {
+        restartMicros = OptionalLong.of(micros);
+    }
+
     /**
      * The time under which a commit is published.
      *
-     * @param describe takes what the commit must record, if it follows a step back
+     * @param describe takes what the commit must record
      */
     long date(Position position, long micros, Consumer<AttributeChange> describe) {
+        restartMicros.ifPresent(restart -> resume(position, restart, describe));
+        restartMicros = OptionalLong.empty();
         if (nextIsReplicated) {
             nextIsReplicated = false;
-            pass(Math.max(micros, latestMicros + 1));
-        } else if (latestMicros - micros <= TOLERANCE_MICROS) {
-            pass(micros);
+            // The source made it at some time between its last own commit and now.
+            latestMicros = Math.max(latestMicros + 1, nowMicros.getAsLong());
+            if (latestMicros - freshAsOfMicros > SILENCE_MICROS + TOLERANCE_MICROS) {
+                doubt(position, freshAsOfMicros, describe);
+            }
         } else {
-            Attributes before = ClockFall.attributesOf(falls);
-            add(new ClockFall(position, micros, committedMicros, latestMicros));
-            describe.accept(AttributeChange.between(before, ClockFall.attributesOf(falls)));
-            latestMicros = micros;
+            latestMicros = Math.max(latestMicros + 1, micros);
+            boolean isLate = latestMicros - micros > TOLERANCE_MICROS;
+            freshAsOfMicros = isLate ? micros : latestMicros;
+            if (isLate) {
+                doubt(position, micros, describe);
+            }
         }
-        committedMicros = latestMicros;
         return latestMicros;
     }
 
-    /** Too many are shortened by joining the oldest two. */
-    private void add(ClockFall fall) {
-        falls.add(fall);
-        if (falls.size() > MAX_FALLS) {
-            ClockFall first = falls.remove();
-            ClockFall second = falls.remove();
-            falls.addFirst(new ClockFall(
-                    second.position(),
-                    Math.min(first.fromMicros(), second.fromMicros()),
-                    Math.max(first.committedMicros(), second.committedMicros()),
-                    Math.max(first.untilMicros(), second.untilMicros())));
+    /** No commit gets a time that a lost one may have had. */
+    private void resume(Position position, long restart, Consumer<AttributeChange> describe) {
+        if (restart > latestMicros + 2) {
+            describe.accept(new Downtime(position, latestMicros, restart).added());
+            latestMicros = restart;
         }
+    }
+
+    /** Records the times from this one to the latest. Too many records are shortened by joining the oldest two. */
+    private void doubt(Position position, long fromMicros, Consumer<AttributeChange> describe) {
+        ClockFall last = falls.peekLast();
+        if (last != null && last.fromMicros() <= fromMicros && latestMicros - last.untilMicros() <= TOLERANCE_MICROS) {
+            return;
+        }
+        Attributes before = ClockFall.attributesOf(falls);
+        ClockFall fall = ClockFall.datedLater(position, fromMicros, latestMicros);
+        falls.add(last != null && fromMicros <= last.untilMicros() ? joined(falls.removeLast(), fall) : fall);
+        if (falls.size() > MAX_FALLS) {
+            falls.addFirst(joined(falls.remove(), falls.remove()));
+        }
+        describe.accept(AttributeChange.between(before, ClockFall.attributesOf(falls)));
+    }
+
+    private static ClockFall joined(ClockFall first, ClockFall second) {
+        return ClockFall.datedLater(
+                second.position(), Math.min(first.fromMicros(), second.fromMicros()), second.untilMicros());
     }
 }

@@ -48,7 +48,7 @@ final class Pipeline {
         this.progressNanos = environment.nanoTime();
         this.uploader = new Uploader(environment, store, writer.epoch(), new PagePool(options.batchBytes()));
         this.publisher = new Publisher(environment, source, writer, fence, options);
-        this.clock = new CommitClock(fence.head());
+        this.clock = new CommitClock(fence.head(), this::nowMicros);
         this.batcher = new Batcher(fence.through(), clock, options.batchBytes(), uploader, publisher);
     }
 
@@ -67,7 +67,7 @@ final class Pipeline {
             environment.sleep(TICK);
             return;
         } else {
-            long startMicros = ChronoUnit.MICROS.between(Instant.EPOCH, environment.now());
+            long startMicros = nowMicros();
             caughtUpMicros = source.read(batcher, TICK) ? OptionalLong.of(startMicros) : OptionalLong.empty();
         }
         Duration quiet = publisher.sinceLastSubmit();
@@ -84,6 +84,10 @@ final class Pipeline {
             caughtUpMicros.ifPresent(clock::pass);
             publisher.submitHeartbeat(caughtUpMicros);
         }
+    }
+
+    private long nowMicros() {
+        return ChronoUnit.MICROS.between(Instant.EPOCH, environment.now());
     }
 
     MetalogEntry published() {

@@ -148,8 +148,7 @@ final class Publisher {
         if (newest == null) {
             return; // It went out with the batch before it.
         }
-        long time = newest.last().timeMicros();
-        Watermark head = new Watermark(newest.last().position(), time, time);
+        Watermark head = new Watermark(newest.last().position(), newest.last().timeMicros(), newest.freshAsOfMicros());
         List<TableSteps> tables = steps.entrySet().stream()
                 .map(table -> new TableSteps(table.getKey(), table.getValue()))
                 .toList();

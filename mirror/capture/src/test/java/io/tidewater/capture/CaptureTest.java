@@ -15,6 +15,7 @@ import io.tidewater.objects.ObjectStore;
 import io.tidewater.table.metalog.Metalog;
 import io.tidewater.table.metalog.MetalogEntry;
 import io.tidewater.table.metalog.SchemaChange;
+import io.tidewater.table.metalog.Watermark;
 import io.tidewater.table.row.Operation;
 import io.tidewater.table.schema.Attributes;
 import io.tidewater.table.schema.ClockFall;
@@ -245,21 +246,22 @@ class CaptureTest {
     }
 
     @Test
-    void aCommitIsDatedAfterAllThatIsPublishedOrRecordsTheStepBack() {
+    void aCommitIsDatedAfterAllThatIsPublishedAndRecordsALongDelay() {
         run(capture, Duration.ofSeconds(3));
         long heartbeat = published().head().head().freshAsOfMicros();
 
         MetalogEntry late = commitDated(1, heartbeat - 400_000);
-        assertThat(late.head().commitTimeMicros()).isEqualTo(heartbeat);
+        assertThat(late.head().commitTimeMicros()).isEqualTo(heartbeat + 1);
         assertThat(late.schemaChanges()).isEmpty();
 
         long ahead = heartbeat + 120_000_000;
         assertThat(commitDated(2, ahead).head().commitTimeMicros()).isEqualTo(ahead);
         MetalogEntry putRight = commitDated(3, heartbeat + 5);
-        assertThat(putRight.head().commitTimeMicros()).isEqualTo(heartbeat + 5);
+        assertThat(putRight.head()).isEqualTo(new Watermark(new Position(3), ahead + 1, heartbeat + 5));
         var recorded = (SchemaChange.OfDatabase) putRight.schemaChanges().getFirst();
         assertThat(ClockFall.all(recorded.change().applyTo(Attributes.NONE)))
-                .containsExactly(new ClockFall(new Position(3), heartbeat + 5, ahead, ahead));
+                .containsExactly(ClockFall.datedLater(new Position(3), heartbeat + 5, ahead + 1));
+        assertThat(commitDated(4, heartbeat + 6).schemaChanges()).isEmpty();
     }
 
     private MetalogEntry commitDated(long number, long micros) {

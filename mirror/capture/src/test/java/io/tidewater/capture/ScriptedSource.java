@@ -19,6 +19,8 @@ import java.util.function.Consumer;
 
 /** A source whose log a test writes, and which remembers the changes that the mirror should end up with. */
 final class ScriptedSource implements ChangeSource {
+    private static final long YEAR_2100_MICROS = 4_102_444_800_000_000L;
+
     private static final int RECORDS_PER_READ = 50;
 
     /** A row's values follow the schema that it was written under. A truncation has none. */
@@ -44,8 +46,9 @@ final class ScriptedSource implements ChangeSource {
         this.identity = identity;
     }
 
+    /** It lies after every heartbeat, so that capture has no cause to date a commit later. */
     static long timeOf(long position) {
-        return 1000 * position;
+        return YEAR_2100_MICROS + 1000 * position;
     }
 
     long position() {

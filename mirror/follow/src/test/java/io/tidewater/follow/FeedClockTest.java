@@ -15,11 +15,11 @@ import io.tidewater.table.schema.Attributes;
 import io.tidewater.table.schema.ClockFall;
 import io.tidewater.table.schema.Column;
 import io.tidewater.table.schema.ColumnType;
+import io.tidewater.table.schema.Downtime;
 import io.tidewater.table.schema.Restore;
 import io.tidewater.table.schema.SkippedPositions;
 import io.tidewater.table.schema.TableSchema;
 import io.tidewater.table.schema.Value;
-import io.tidewater.testkit.KnownBug;
 import io.tidewater.testkit.SeededEnvironment;
 import java.time.Duration;
 import java.util.List;
@@ -87,10 +87,11 @@ class FeedClockTest {
 
     /** With PostgreSQL, nothing may tell the restore from a restart. */
     @Test
-    @KnownBug(value = "Skipped positions have no times", failsWith = "the read by time")
-    void norIfOnlyTheSkipIsKnown() {
+    void aReaderByTimeCannotGoOnFromWithinADowntime() {
         written.publish(0);
+        long kept = written.position();
         written.skip(1000);
+        written.describe(new Downtime(new Position(kept + 1001), kept, kept + 1000).added());
         written.publish(0);
         node.step();
 
@@ -99,6 +100,10 @@ class FeedClockTest {
         assertThat(catchThrowable(() -> snapshot.plan(feed(after(ChangeColumns.COMMIT_TIME, 500)))))
                 .as("the read by time")
                 .hasMessageContaining("restore");
+        for (long time : List.of(kept, kept + 1000)) {
+            assertThatCode(() -> snapshot.plan(feed(after(ChangeColumns.COMMIT_TIME, time))))
+                    .doesNotThrowAnyException();
+        }
     }
 
     private static Filter after(Column column, long value) {

@@ -303,7 +303,7 @@ final class TableDerivation {
 
     /** Their position is below all, so they stop no reader who goes by position. */
     private Stream<Part> timeBreaks() {
-        return TimeBreak.all(state.database()).stream()
+        return TimeBreak.certain(state.database()).stream()
                 .filter(broken -> broken.position().value() > oldestPosition())
                 .map(broken -> gap(
                         Range.singleton(-1L),
@@ -350,7 +350,8 @@ final class TableDerivation {
                 segment.file(),
                 segment.resolve(columns.stream().map(descent::resolve).toList()),
                 expired);
-        return new Exactness(table.schema(), descent, segment)
+        return new Exactness(
+                        table.schema(), descent, segment, table.feed().past().upgradedAfter())
                 .firstFlaw(ByteSource.of(environment, store, segment.file()), expired)
                 .map(reason -> refused(
                         part,

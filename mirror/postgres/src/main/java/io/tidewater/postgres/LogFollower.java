@@ -241,6 +241,9 @@ final class LogFollower implements AutoCloseable {
         catalog.learn(new Notice.Learned(
                 SkippedPositions.TOPIC, start.skippedPositions().attributes()));
         start.continued().ifPresent(last -> {
+            if (last.positionShift() < start.positionShift()) {
+                mirrorWriter.noteRestart(start.server().run().startedMicros());
+            }
             Supplier<Snapshot> mirror =
                     Suppliers.memoize(() -> readers.get().withPartialCopiesAt(new Position(last.position())));
 

@@ -172,7 +172,6 @@ class FeedTest extends OnEachVersion {
     }
 
     @Test
-    @KnownBug(value = "A replicated commit is dated before the source made it", failsWith = "the commit's time")
     void aReplicatedCommitIsNotDatedBeforeTheSourceMadeIt() throws IOException {
         rig.sql("CREATE TABLE t (made timestamptz PRIMARY KEY)");
         rig.start();
@@ -294,9 +293,7 @@ class FeedTest extends OnEachVersion {
 
         Snapshot mirror = rig.assertMirrored();
         assertAll(() -> assertMissed(mirror, "late", last), () -> assertMissed(mirror, "old", last));
-        assertThat(FeedReplay.countAfter(mirror, MirrorRig.table(mirror, "late"), 0))
-                .as("what a new reader gets")
-                .isPositive();
+        assertMissed(mirror, "late", 0);
         assertThatCode(() -> FeedReplay.countAfter(mirror, MirrorRig.table(mirror, "unused"), last))
                 .doesNotThrowAnyException();
     }
@@ -366,7 +363,7 @@ class FeedTest extends OnEachVersion {
 
     /** Capture is away, so that the copy cannot end before the update. */
     @Test
-    void aTableThatItsFirstCommitClosesCanBeReadFromZeroWhateverItsCopyFolds() throws IOException {
+    void aReaderFromZeroIsToldOfAnUpdateThatANewTablesCopyFolds() throws IOException {
         rig.start();
         long before = rig.settled().position().value();
         rig.stopCapture();
@@ -377,9 +374,8 @@ class FeedTest extends OnEachVersion {
         rig.startCapture();
 
         Snapshot mirror = rig.assertMirrored();
-        assertThat(FeedReplay.countAfter(mirror, MirrorRig.table(mirror, "t"), 0))
-                .isPositive();
         FeedReplay.assertLeadsToTable(mirror, MirrorRig.table(mirror, "t"));
+        assertMissed(mirror, "t", 0);
         assertMissed(mirror, "t", before);
     }
 
@@ -392,8 +388,7 @@ class FeedTest extends OnEachVersion {
         rig.stopCapture();
 
         rig.sql("CREATE TABLE next AS SELECT 1 AS id");
-        rig.sql(
-                "CREATE TABLE ready AS SELECT 1 AS id; UPDATE ready SET id = 2; DROP TABLE u; ALTER TABLE ready RENAME TO u");
+        rig.sql("CREATE TABLE ready AS SELECT 1 AS id; DROP TABLE u; ALTER TABLE ready RENAME TO u");
         rig.sql("DROP TABLE t; ALTER TABLE next RENAME TO t", "INSERT INTO t VALUES (7); DELETE FROM t WHERE id = 7");
         rig.startCapture();
 
@@ -424,7 +419,6 @@ class FeedTest extends OnEachVersion {
 
     /** The table joins with a row, so its copy starts after the commit. */
     @Test
-    @KnownBug(value = "Changes are dropped until a table's first copy starts", failsWith = "the row that came and went")
     void aReaderFromZeroGetsARowThatCameAndWentBeforeTheFirstCopyOrAnError() {
         rig.start();
         rig.settled();
@@ -437,6 +431,49 @@ class FeedTest extends OnEachVersion {
                                 .as("the row that came and went")
                                 .contains("delete"),
                         mirror -> assertMissed(mirror, "t", 0));
+    }
+
+    /** Capture is away, so that no copy can end before its update. */
+    @Test
+    void theGapOfAPartitionsCopyBeginsAtItsAttachment() throws IOException {
+        rig.sql(
+                "CREATE TABLE t (id int PRIMARY KEY, v int) PARTITION BY LIST (id); CREATE TABLE t0 PARTITION OF t FOR VALUES IN (0)");
+        rig.start();
+        String attach = """
+                CREATE TABLE t# (LIKE t INCLUDING ALL); INSERT INTO t# VALUES (#, 0);
+                ALTER TABLE t ATTACH PARTITION t# FOR VALUES IN (#)""";
+        for (String number : List.of("1", "2")) {
+            long first = rig.settled().position().value();
+            rig.sql("INSERT INTO t VALUES (0, 0) ON CONFLICT (id) DO UPDATE SET v = 1");
+            long last = rig.settled().position().value();
+            rig.stopCapture();
+            rig.sql(attach.replace("#", number), "UPDATE t SET v = 9 WHERE id = " + number);
+            rig.startCapture();
+
+            Snapshot mirror = rig.assertMirrored();
+            assertThat(FeedReplay.countBetween(mirror, MirrorRig.table(mirror, "t"), first, last))
+                    .isOne();
+            assertMissed(mirror, "t", last);
+        }
+    }
+
+    @Test
+    void aReaderGoesOnThroughAPartitionsCopyThatMeetsNoUpdateOfItsRows() throws IOException {
+        rig.sql(
+                "CREATE TABLE t (id int PRIMARY KEY, v int) PARTITION BY LIST (id); CREATE TABLE t0 PARTITION OF t FOR VALUES IN (0); INSERT INTO t VALUES (0, 0)");
+        rig.start();
+        long last = rig.settled().position().value();
+        rig.stopCapture();
+        rig.sql(
+                "CREATE TABLE t1 (LIKE t INCLUDING ALL); INSERT INTO t1 VALUES (1, 0); ALTER TABLE t ATTACH PARTITION t1 FOR VALUES IN (1, 2)",
+                "UPDATE t SET v = 9 WHERE id = 0; INSERT INTO t VALUES (2, 0)");
+        rig.startCapture();
+        rig.assertMirrored();
+        rig.sql("UPDATE t SET v = 1 WHERE id = 1", "DROP TABLE t1");
+
+        Snapshot mirror = rig.assertMirrored();
+        assertThat(FeedReplay.countAfter(mirror, MirrorRig.table(mirror, "t"), last))
+                .isEqualTo(6);
     }
 
     private static void assertMissed(Snapshot mirror, String table, long last) {

@@ -7,7 +7,6 @@ import io.tidewater.postgres.history.Bookmark;
 import io.tidewater.scan.snapshot.Snapshot;
 import io.tidewater.table.schema.TableSchema;
 import io.tidewater.testkit.Eventually;
-import io.tidewater.testkit.KnownBug;
 import io.tidewater.testkit.Slow;
 import io.tidewater.testkit.TestPostgres;
 import java.io.IOException;
@@ -152,21 +151,25 @@ class HeldTableTest {
     }
 
     @Test
-    @KnownBug(
-            value = "Held changes get the position at which their table opens",
-            failsWith = "entries after their commit")
-    void aHeldChangeReachesTheFeedAtThePositionOfItsCommit() {
-        hold("hits", "DELETE FROM hits WHERE n = 1");
+    void aHoldIsAGapSinceItsEntriesComeAfterTheirCommits() {
+        long before = start().position().value();
+        rig.sql("DELETE FROM hits WHERE n = 1");
+        rig.awaitProblem("Holding public.hits");
         rig.sql("INSERT INTO hits VALUES (7); INSERT INTO other VALUES (7)");
         long committed = awaitPosition();
         reads.complete(null);
 
         Snapshot mirror = rig.assertMirrored();
-        assertThat(FeedReplay.operationsAfter(mirror, MirrorRig.table(mirror, "other"), committed))
-                .isEmpty();
-        assertThat(FeedReplay.operationsAfter(mirror, MirrorRig.table(mirror, "hits"), committed))
-                .as("entries after their commit")
-                .isEmpty();
+        TableSchema hits = MirrorRig.table(mirror, "hits");
+        assertThat(FeedReplay.countBetween(mirror, MirrorRig.table(mirror, "other"), before, committed))
+                .isOne();
+        assertThatThrownBy(() -> FeedReplay.countBetween(mirror, hits, before, committed))
+                .hasMessageContaining("no longer has all entries");
+        assertThatThrownBy(() -> FeedReplay.countAfter(mirror, hits, committed))
+                .hasMessageContaining("no longer has all entries");
+        assertThat(FeedReplay.countBetween(mirror, hits, 0, before)).isPositive();
+        assertThat(FeedReplay.countAfter(mirror, hits, mirror.position().value()))
+                .isZero();
     }
 
     @ParameterizedTest

@@ -98,7 +98,9 @@ final class RoundSchedule {
 
     private void arrived(Backlog.Batch batch) {
         Watermark head = batch.span().end().head();
-        sourceIsIdle = head.freshAsOfMicros() > head.commitTimeMicros();
+        // After a clock was put right, commits are dated ahead of the heartbeats.
+        sourceIsIdle = head.freshAsOfMicros() > head.commitTimeMicros()
+                || (batch.rows() == 0 && head.freshAsOfMicros() < head.commitTimeMicros());
         if (batch.rows() == 0) {
             return;
         }

@@ -102,9 +102,7 @@ public final class TargetCompactor {
                 .flatMap(job -> job.inputs().stream())
                 .map(TargetFile::id)
                 .collect(Collectors.toSet());
-        long nowMicros = Math.max(
-                state.applied().head().commitTimeMicros(),
-                state.applied().head().freshAsOfMicros());
+        long nowMicros = state.applied().head().freshAsOfMicros();
         Map<Integer, Integer> postponed = new HashMap<>();
         List<Rewrite> small = new ArrayList<>();
         for (TableState table : state.tables().values()) {

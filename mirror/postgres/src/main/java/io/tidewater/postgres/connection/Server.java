@@ -2,6 +2,7 @@ package io.tidewater.postgres.connection;
 
 import io.tidewater.postgres.history.Trace;
 import io.tidewater.postgres.slot.SlotState;
+import java.math.BigDecimal;
 import java.time.Duration;
 import java.util.Optional;
 
@@ -23,6 +24,10 @@ public record Server(String host, Run run, boolean readOnly, long endOfLog, bool
         /** Whether the other is a timeline of the same system with a higher number. */
         public boolean precedes(String other) {
             return other.startsWith(timeline.substring(0, timeline.indexOf('/') + 1)) && timeline.compareTo(other) < 0;
+        }
+
+        public long startedMicros() {
+            return new BigDecimal(started).movePointRight(6).longValue();
         }
 
         /** The timeline's. */

@@ -207,6 +207,11 @@ public final class MirrorWriter {
         sink.noteReplicatedCommit();
     }
 
+    /** See {@link ChangeSink#noteRestart}. */
+    public void noteRestart(long startMicros) {
+        sink.noteRestart(startMicros);
+    }
+
     /** See {@link ChangeSink#drain}. */
     public void drain() {
         sink.drain();

@@ -20,8 +20,8 @@ public final class FoldedChanges {
     private final MirrorWriter mirrorWriter;
     private final Runnable changed;
 
-    /** In their first copy, under a name that no feed has had. */
-    private final Set<Long> neverOpen = new HashSet<>();
+    /** Listed for the first copy of all, and not yet open. The mirror's history of them begins with their copies. */
+    private final Set<Long> firstTables = new HashSet<>();
 
     /** As the commit in hand created them: empty, and under a name that no feed has had. */
     private final Map<Long, SourceTable> newborn = new HashMap<>();
@@ -36,9 +36,6 @@ public final class FoldedChanges {
 
     /** Not yet described, and with changes from before they joined the publication. */
     private final Set<Long> arriving = new HashSet<>();
-
-    /** They came after every table had been listed, so readers may be older even if the first copy of all goes on. */
-    private final Set<Long> latecomers = new HashSet<>();
 
     private boolean hasListing;
     private boolean hasFirstCopyOfAll;
@@ -58,11 +55,7 @@ public final class FoldedChanges {
         return stored.withTopic(STORED_GAPS, Attributes.NONE);
     }
 
-    /** A table that its own first commit leaves to a copy has never been open either. */
-    void endTransaction(MirrorCatalog catalog) {
-        newborn.forEach((oid, born) -> catalog.find(oid)
-                .filter(table -> catalog.isCopying(table) && born.hasNameOf(table.source()))
-                .ifPresent(_ -> neverOpen.add(oid)));
+    void endTransaction() {
         newborn.clear();
         lateToBegin.clear();
     }
@@ -90,7 +83,7 @@ public final class FoldedChanges {
             }
         } else if (withGap.add(oid)) {
             changed.run();
-            mark(table);
+            mark(table, MissedChanges.WHILE_CLOSED);
         }
     }
 
@@ -116,50 +109,47 @@ public final class FoldedChanges {
             withGap.add(table.source().oid());
         }
         if (!hadFeed) {
-            neverOpen.add(table.source().oid());
+            firstTables.add(table.source().oid());
         }
     }
 
     void join(MirroredTable table, boolean hadFeed) {
         long oid = table.source().oid();
-        if (hasListing && !hasFirstCopyOfAll && !hadFeed) {
-            latecomers.add(oid);
-        }
-        if (arriving.remove(oid)) {
-            mark(table, MissedChanges.BEFORE_THE_FEED);
-        }
         if (!hadFeed && table.startedEmpty()) {
             newborn.put(oid, table.source());
-        } else if (!hadFeed) {
-            neverOpen.add(oid);
+        } else if (!hadFeed && !hasListing) {
+            firstTables.add(oid);
+        }
+        if (arriving.remove(oid)) {
+            mark(table, MissedChanges.WHILE_UNWATCHED);
         }
     }
 
     /** From now on, the readers of another table's feed are its own. */
     void takeUsedName(long oid) {
-        neverOpen.remove(oid);
+        firstTables.remove(oid);
     }
 
     /** Its copy has ended or been given up, or it is about to be dropped. */
     void endCopy(MirroredTable table) {
         if (withGap.remove(table.source().oid())) {
-            mark(table);
+            mark(table, MissedChanges.WHILE_CLOSED);
         }
+    }
+
+    /** Its changes have reached its feed at later positions than their commits. */
+    void endHold(MirroredTable table) {
+        mark(table, MissedChanges.WHILE_CLOSED);
     }
 
     /** It has opened, or is gone. */
     void forget(MirroredTable table) {
-        neverOpen.remove(table.source().oid());
+        firstTables.remove(table.source().oid());
         withInserts.remove(table.source().oid());
     }
 
-    private void mark(MirroredTable table) {
-        boolean isNew = neverOpen.contains(table.source().oid());
-        mark(table, isNew ? MissedChanges.BEFORE_THE_FEED : MissedChanges.WHILE_CLOSED);
-    }
-
     private void mark(MirroredTable table, MissedChanges when) {
-        if (hasFirstCopyOfAll || latecomers.contains(table.source().oid()) || when == MissedChanges.WHILE_CLOSED) {
+        if (hasFirstCopyOfAll || !firstTables.contains(table.source().oid())) {
             mirrorWriter.define(table.missing(when));
             mirrorWriter.define(table);
         }

@@ -140,7 +140,7 @@ public final class InPlaceDdl {
         respellings
                 .staleTables(catalog)
                 .forEach(table -> catalog.copyAgain(table, "its description missed a change of a type"));
-        catalog.folded().endTransaction(catalog);
+        catalog.folded().endTransaction();
         asFound.clear();
         leftStamps.clear();
         setAside.clear();

@@ -396,6 +396,9 @@ public final class MirrorCatalog {
 
     public void markCopied(MirroredTable table) {
         folded.endCopy(table);
+        if (isHeld(table)) {
+            folded.endHold(table);
+        }
         if (table.lacking().size() <= 1) {
             folded.forget(table);
         }

@@ -177,7 +177,8 @@ public final class FeedChecks {
         Predicate sure = leavingOut(filter, table.columns());
         for (Part part : parts.matching(rows -> sure.verdict(rows) != Verdict.NONE)) {
             if (part instanceof Part.Feed(Segment segment, var _, var descent)) {
-                var exactness = new Exactness(table, descent, segment);
+                var exactness =
+                        new Exactness(table, descent, segment, feed.past().upgradedAfter());
                 List<Column> doubted =
                         used.stream().filter(exactness::isInDoubt).toList();
                 Predicate others = leavingOut(filter, doubted);

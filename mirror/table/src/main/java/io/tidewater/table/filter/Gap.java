@@ -34,6 +34,11 @@ public record Gap(List<Filter.Range> ranges) {
                 .toList();
     }
 
+    /** Whether an attached partition is still being copied. */
+    public static boolean isListedIn(TableSchema table) {
+        return table.attributes().get(TOPIC + "." + LIST).isPresent();
+    }
+
     /** A table's attributes with these gaps of attached partitions in place of any others. */
     public static Attributes listedIn(Attributes table, List<Gap> gaps) {
         return table.withTopic(TOPIC, gaps.isEmpty() ? Attributes.NONE : Attributes.of(Map.of(LIST, encode(gaps))));

@@ -35,7 +35,8 @@ public record AttributeChange(Attributes set, Optional<List<String>> removed) {
     public Attributes applyTo(Attributes before) {
         if (removed.isEmpty()) {
             // A source replaces only what is its own.
-            return set.withTopic(ClockFall.TOPIC, before.topic(ClockFall.TOPIC));
+            return set.withTopic(ClockFall.TOPIC, before.topic(ClockFall.TOPIC))
+                    .withTopic(Downtime.TOPIC, before.topic(Downtime.TOPIC));
         }
         Map<String, String> now = new TreeMap<>(before.values());
         removed.get().forEach(now::remove);

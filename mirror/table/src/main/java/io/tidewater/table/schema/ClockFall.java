@@ -8,15 +8,21 @@ import java.util.List;
 import java.util.stream.Collectors;
 
 /**
- * A commit that is dated before a time which the mirror had already passed. The times between the two have no one position.
+ * A commit that may have been made before a time which the mirror had already passed. The times between the two have no one
+ * position.
  *
  * @param fromMicros the commit's own time
- * @param committedMicros the latest time of a commit before it
+ * @param committedMicros up to format 4, which published the commit under that time, the latest time of a commit before it
  * @param untilMicros the latest time before it
  */
 public record ClockFall(Position position, long fromMicros, long committedMicros, long untilMicros) {
     /** Capture writes it, whatever the source. */
     static final String TOPIC = "clock_falls";
+
+    /** The commit is published under the later time. */
+    public static ClockFall datedLater(Position position, long fromMicros, long untilMicros) {
+        return new ClockFall(position, fromMicros, fromMicros, untilMicros);
+    }
 
     public static List<ClockFall> all(Attributes database) {
         return database.topic(TOPIC).values().entrySet().stream()
@@ -38,7 +44,7 @@ public record ClockFall(Position position, long fromMicros, long committedMicros
                         fall -> fall.fromMicros + "," + fall.committedMicros + "," + fall.untilMicros)));
     }
 
-    /** Those that put commits out of order. The others only follow a heartbeat with a later time. */
+    /** Those that put commits out of order, as only formats up to 4 can have. */
     public static List<ClockFall> amongCommits(Attributes database) {
         return all(database).stream()
                 .filter(fall -> fall.fromMicros < fall.committedMicros)

@@ -14,6 +14,14 @@ import java.util.stream.Stream;
 public record TimeBreak(Position position, Range<Long> times, String cause) {
     public static List<TimeBreak> all(Attributes database) {
         return Stream.concat(
+                        certain(database).stream(),
+                        Downtime.all(database).stream().map(TimeBreak::of))
+                .toList();
+    }
+
+    /** Without those that a plain restart leaves too. */
+    public static List<TimeBreak> certain(Attributes database) {
+        return Stream.concat(
                         ClockFall.amongCommits(database).stream()
                                 .map(fall ->
                                         new TimeBreak(fall.position(), fall.times(), "the source's clock went back")),
@@ -21,6 +29,13 @@ public record TimeBreak(Position position, Range<Long> times, String cause) {
                                 .filter(restore -> restore.afterMicros() + 1 < restore.resumedMicros())
                                 .map(TimeBreak::of))
                 .toList();
+    }
+
+    private static TimeBreak of(Downtime down) {
+        return new TimeBreak(
+                down.position(),
+                Range.closed(down.afterMicros() + 1, down.resumedMicros() - 1),
+                "the source was down, and may have gone back in a restore");
     }
 
     /** The first commit since is empty. One who asks for its time or later has seen it, so the microsecond before is safe. */

@@ -53,6 +53,10 @@ public final class CheckpointCodec {
         state.tables().values().stream()
                 .flatMap(table -> table.indexes().values().stream())
                 .forEach(index -> index.strays().writeTo(out));
+        state.tables()
+                .values()
+                .forEach(table ->
+                        out.writeVarLong(table.feed().past().upgradedAfter().value()));
         return out.toChecksummedBytes();
     }
 
@@ -107,6 +111,13 @@ public final class CheckpointCodec {
         if (in.remaining() > 0) {
             tables = tables.stream().map(table -> withStrays(table, in)).toList();
         }
+        Position compacted = (pending.isEmpty() ? applied : pending.getLast().end()).position();
+        tables = tables.stream()
+                .map(table -> table.with(table.feed()
+                        .with(table.feed()
+                                .past()
+                                .upgradedAfter(in.remaining() > 0 ? new Position(in.readVarLong()) : compacted))))
+                .toList();
         Map<String, Integer> uses = new HashMap<>();
         Stream.concat(
                         tables.stream().flatMap(TableState::objects),

@@ -1,6 +1,7 @@
 package io.tidewater.table.state;
 
 import com.google.common.collect.ImmutableList;
+import io.tidewater.base.Position;
 import io.tidewater.table.metalog.ChangeColumns;
 import io.tidewater.table.metalog.Segment;
 import io.tidewater.table.parquet.ByteSource;
@@ -23,8 +24,12 @@ import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 
-/** Finds the entries of one of a feed's files that the table's present columns cannot show. They would read as null. */
-public record Exactness(TableSchema table, Descent descent, Segment segment) {
+/**
+ * Finds the entries of one of a feed's files that the table's present columns cannot show. They would read as null.
+ *
+ * @param upgradedAfter see {@link FeedPast}
+ */
+public record Exactness(TableSchema table, Descent descent, Segment segment, Position upgradedAfter) {
 
     /**
      * @param rows tests those of the row group
@@ -40,7 +45,23 @@ public record Exactness(TableSchema table, Descent descent, Segment segment) {
                         || file().asStored(resolved).id() != resolved.id()
                         || file().strands(resolved)
                         || !descent.keepsKey(table)
-                        || mayHaveDroppedFields(resolved));
+                        || mayHaveDroppedFields(resolved)
+                        || mayHaveFalseNulls(file().asStored(resolved)));
+    }
+
+    /** Format 3 merged the entries from before a change of type that it did not record with nulls for their values. */
+    private boolean mayHaveFalseNulls(Column stored) {
+        return upgradedAfter.isAfter(Position.ZERO)
+                && hasUnrecordedFormer(stored)
+                && file().has(stored)
+                && file().stats(stored).nullCount() > 0
+                && segment.firstPosition().isAtOrBefore(upgradedAfter);
+    }
+
+    private static boolean hasUnrecordedFormer(Column column) {
+        return FormerColumn.of(column)
+                .map(former -> hasUnrecordedFormer(former.column()))
+                .orElse(column.id() >= Column.ID_STEP && column.id() < TableSchema.ROW_ID.id());
     }
 
     private long droppedFieldsBefore(Column resolved) {
@@ -91,6 +112,14 @@ public record Exactness(TableSchema table, Descent descent, Segment segment) {
             flaws.add(new Flaw(
                     row -> times.get(row) < before && !had.isNull(row) && DroppedFields.mayBeIn(had.text(row)),
                     "is from an earlier release, and may have a dropped field in column \"%s\""
+                            .formatted(column.name())));
+        }
+        if (mayHaveFalseNulls(stored)) {
+            ColumnVector had = group.apply(stored);
+            var positions = (LongVector) group.apply(segment.resolve(ChangeColumns.POSITION));
+            flaws.add(new Flaw(
+                    row -> had.isNull(row) && !isDelete.test(row) && positions.get(row) <= upgradedAfter.value(),
+                    "has a null in column \"%s\" that may stand for a value which an earlier release lost at a change of type"
                             .formatted(column.name())));
         }
         return flaws.build();

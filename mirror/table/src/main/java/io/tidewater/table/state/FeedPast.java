@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Lists;
+import io.tidewater.base.Position;
 import io.tidewater.table.codec.ByteInput;
 import io.tidewater.table.codec.ByteOutput;
 import io.tidewater.table.metalog.Commit;
@@ -17,11 +18,12 @@ import java.util.function.LongFunction;
 /**
  * What a feed has lost, and what it has taken over from earlier copies of its table.
  *
- * @param closedAfter while the table is closed, a commit through which its changes still reached the feed
+ * @param closedAfter while the table is closed or lacks a partition, a commit through which its changes still reached the feed
  * @param inherited for the feed's first steps, oldest first
+ * @param upgradedAfter the entries up to this position are from formats before 5
  */
-public record FeedPast(FeedGaps gaps, Commit closedAfter, List<Inherited> inherited) {
-    public static final FeedPast NONE = new FeedPast(FeedGaps.NONE, Commit.NONE, List.of());
+public record FeedPast(FeedGaps gaps, Commit closedAfter, List<Inherited> inherited, Position upgradedAfter) {
+    public static final FeedPast NONE = new FeedPast(FeedGaps.NONE, Commit.NONE, List.of(), Position.ZERO);
 
     /** So many steps were written by one earlier copy. */
     public record Inherited(long steps, Predecessor writer) {}
@@ -48,11 +50,15 @@ public record FeedPast(FeedGaps gaps, Commit closedAfter, List<Inherited> inheri
     }
 
     FeedPast missing(List<FeedGaps.Gap> more) {
-        return new FeedPast(gaps.plus(more), closedAfter, inherited);
+        return new FeedPast(gaps.plus(more), closedAfter, inherited, upgradedAfter);
     }
 
     FeedPast closingAfter(Commit commit) {
-        return new FeedPast(gaps, commit, inherited);
+        return new FeedPast(gaps, commit, inherited, upgradedAfter);
+    }
+
+    FeedPast upgradedAfter(Position position) {
+        return new FeedPast(gaps, closedAfter, inherited, position);
     }
 
     /** Once a feed of so many steps has gone to a new copy. */
@@ -65,7 +71,8 @@ public record FeedPast(FeedGaps gaps, Commit closedAfter, List<Inherited> inheri
                         ImmutableList.<Inherited>builder()
                                 .addAll(inherited)
                                 .add(new Inherited(steps - inheritedSteps(), writer))
-                                .build());
+                                .build(),
+                        upgradedAfter);
     }
 
     FeedPast withoutFirst(long steps) {
@@ -77,7 +84,7 @@ public record FeedPast(FeedGaps gaps, Commit closedAfter, List<Inherited> inheri
             }
             left = Math.max(0, left - copy.steps());
         }
-        return new FeedPast(gaps, closedAfter, List.copyOf(kept));
+        return new FeedPast(gaps, closedAfter, List.copyOf(kept), upgradedAfter);
     }
 
     void writeTo(ByteOutput out) {
@@ -93,7 +100,8 @@ public record FeedPast(FeedGaps gaps, Commit closedAfter, List<Inherited> inheri
         return new FeedPast(
                 NONE.missing(Commit.readFrom(in)).gaps,
                 Commit.NONE,
-                in.readList(() -> new Inherited(in.readVarLong(), Predecessor.readFrom(in))));
+                in.readList(() -> new Inherited(in.readVarLong(), Predecessor.readFrom(in))),
+                Position.ZERO);
     }
 
     /** What release 0.5.0 neither writes nor reads. */
@@ -103,6 +111,6 @@ public record FeedPast(FeedGaps gaps, Commit closedAfter, List<Inherited> inheri
     }
 
     FeedPast withGapsFrom(ByteInput in) {
-        return new FeedPast(FeedGaps.readFrom(in), Commit.readFrom(in), inherited);
+        return new FeedPast(FeedGaps.readFrom(in), Commit.readFrom(in), inherited, upgradedAfter);
     }
 }

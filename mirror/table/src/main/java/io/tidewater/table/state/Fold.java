@@ -250,13 +250,7 @@ final class Fold {
                 put(table == null ? TableState.created(schema, position) : table.with(schema, table.copying()));
             } else if (change instanceof SchemaChange.Copying copying && tables.containsKey(copying.tableId())) {
                 TableState table = table(copying.tableId());
-                Feed feed = table.feed();
-                if (!table.copying()) {
-                    feed = feed.with(feed.past()
-                            .closingAfter(
-                                    new Commit(new Position(change.position().value() - 1), reachedMicros)));
-                }
-                put(table.with(table.schema(), copying.copying()).with(feed));
+                put(table.with(table.schema(), copying.copying()));
             } else if (change instanceof SchemaChange.OfDatabase described) {
                 Attributes now = described.change().applyTo(database);
                 // An announcement has its position among those that were lost.
@@ -275,7 +269,7 @@ final class Fold {
                 count(item.objects(), 1);
             }
         }
-        var handovers = new Handovers(span, earlier, tables, vacated, newCopies);
+        var handovers = new Handovers(span, earlier, tables, vacated, newCopies, reachedMicros);
         handovers.follow(dropped -> {
             count(dropped.objects(), -1);
             dropped.feed().pages().forEach(this::release);

@@ -3,6 +3,7 @@ package io.tidewater.table.state;
 import static java.util.Objects.requireNonNull;
 
 import io.tidewater.base.Position;
+import io.tidewater.table.filter.Gap;
 import io.tidewater.table.metalog.Commit;
 import io.tidewater.table.metalog.SchemaChange;
 import io.tidewater.table.metalog.Step;
@@ -24,19 +25,24 @@ final class Handovers {
     private final Map<Integer, TableState> before;
     private final Map<Integer, SchemaChange.Succession> byPredecessor = new HashMap<>();
     private final Map<Integer, TableSchema> named = new HashMap<>();
+    private final Map<Integer, Boolean> copying = new HashMap<>();
+    private final long startMicros;
     private TreePMap<Integer, TableState> tables;
     private VacatedNames vacated;
 
     /**
      * @param tables with the span's definitions and steps, and still with those that it drops
      * @param copiesOfAll the span's commits that follow a loss of the log, in order, each with a commit before that loss
+     * @param startMicros the time of the last commit before the span
      */
     Handovers(
             Span span,
             Map<Integer, TableState> before,
             TreePMap<Integer, TableState> tables,
             VacatedNames vacated,
-            Map<Position, Commit> copiesOfAll) {
+            Map<Position, Commit> copiesOfAll,
+            long startMicros) {
+        this.startMicros = startMicros;
         this.copiesOfAll = copiesOfAll;
         this.span = span;
         this.before = before;
@@ -64,12 +70,29 @@ final class Handovers {
                 define(schema, position);
             } else if (change instanceof SchemaChange.Drop(Position position, int id) && tables.containsKey(id)) {
                 discard.accept(drop(id, position));
+            } else if (change instanceof SchemaChange.Copying(Position position, int id, boolean isCopying)
+                    && tables.containsKey(id)) {
+                if (!isCopying(id)) {
+                    close(id, position);
+                }
+                copying.put(id, isCopying);
             }
         }
         copiesOfAll.forEach(this::loseLog);
         if (!copiesOfAll.isEmpty()) {
             vacated = vacated.map(vacancy -> afterLosses(vacancy, span.end().position()));
         }
+    }
+
+    /** From this commit on, the table's changes may fail to reach its feed. */
+    private void close(int id, Position position) {
+        Feed feed = table(id).feed();
+        var last = new Commit(new Position(position.value() - 1), startMicros);
+        tables = tables.plus(id, table(id).with(feed.with(feed.past().closingAfter(last))));
+    }
+
+    private boolean isCopying(int id) {
+        return copying.getOrDefault(id, before.containsKey(id) && before.get(id).copying());
     }
 
     /** A table that was copied there after a loss of the log may lack entries just before. */
@@ -117,23 +140,21 @@ final class Handovers {
             }
             take(schema, position);
         }
+        if (existed && !isCopying(schema.id()) && Gap.isListedIn(schema) && !Gap.isListedIn(lastName(schema.id()))) {
+            close(schema.id(), position);
+        }
         named.put(schema.id(), schema);
         MissedChanges.of(schema).ifPresent(when -> lose(schema.id(), gapOf(when, schema.id(), position)));
     }
 
     private FeedGaps.Gap gapOf(MissedChanges when, int id, Position position) {
-        // The span may go on to close the table again.
-        Optional<Commit> closedAfter = Optional.of(table(id).feed().past().closedAfter())
-                .filter(commit ->
-                        !commit.equals(Commit.NONE) && commit.position().isBefore(position));
         return switch (when) {
             case WHILE_CLOSED ->
                 new FeedGaps.Gap(
-                        closedAfter.orElse(Commit.NONE),
+                        table(id).feed().past().closedAfter(),
                         new Commit(position, span.end().head().commitTimeMicros()));
-            case BEFORE_THE_FEED ->
-                FeedGaps.Gap.presumedUpTo(
-                        closedAfter.orElse(justBefore(id, position)).position());
+            case WHILE_UNWATCHED -> FeedGaps.Gap.upTo(justBefore(id, position));
+            case BEFORE_THE_FEED -> FeedGaps.Gap.presumedUpTo(new Position(position.value() - 1));
         };
     }
 

@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -300,6 +301,7 @@ class FeedHistoryIT {
     void writersReadTheirWritesAcrossARestartOfEverything() throws SQLException {
         change("CREATE TABLE notes (id int PRIMARY KEY)");
         long last = position();
+        String lastTime = read("live", "SELECT tidewater_commit_time()").getFirst();
         cluster.run("down").succeeded();
         String lsn = "SELECT pg_current_wal_insert_lsn() - '0/0'";
         long unpublished;
@@ -308,6 +310,7 @@ class FeedHistoryIT {
             unpublished = Long.parseLong(rows(source, lsn).getFirst());
         }
         postgres.stop();
+        Instant down = Instant.now();
         postgres.start();
         cluster.run("up").succeeded();
 
@@ -327,6 +330,11 @@ class FeedHistoryIT {
             assertThat(rows(live, "TABLE notes")).isEmpty();
         }
         assertThat(after("notes", last)).hasSize(12);
+        String since = "SELECT id FROM \"notes$changes\" WHERE _commit_time > '%s'";
+        assertThat(read("live", since.formatted(lastTime))).hasSize(12);
+        assertThat(read("live", since.formatted(down)))
+                .as("a time that a lost commit may have had")
+                .containsExactly(MISSED);
         assertThat(read("live", "SET tidewater.as_of = %d; TABLE notes".formatted(unpublished)))
                 .containsExactly("55000");
         assertThat(after("notes", unpublished + (1L << 30))).containsExactly(MISSED);

@@ -18,6 +18,8 @@ import org.pcollections.TreePMap;
 
 /** A database that never fails: a log for capture to read, and its tables at every position. */
 public final class Source {
+    private static final long YEAR_2100_MICROS = 4_102_444_800_000_000L;
+
     private static final int RECORDS_PER_READ = 200;
 
     private record LogRecord(Transaction transaction, Consumer<ChangeSink> deliver) {}
@@ -33,8 +35,9 @@ public final class Source {
         this.identity = identity;
     }
 
+    /** It lies after every heartbeat, so that capture has no cause to date a commit later. */
     static long commitTime(long position) {
-        return 1000 * position;
+        return YEAR_2100_MICROS + 1000 * position;
     }
 
     public long position() {
