@@ -185,8 +185,8 @@ public interface Catalog {
         return List.of();
     }
 
-    /** The relation of {@code pg_catalog} whose rows one of the server's functions without parameters returns. */
-    default Optional<String> relationOfFunction(String name) {
+    /** The relation of {@code pg_catalog} whose rows one of the server's functions returns, whatever its arguments are. */
+    default Optional<String> relationOfFunction(String name, int arguments) {
         return Optional.empty();
     }
 

@@ -325,10 +325,10 @@ final class FromAnalyzer {
             return ofFunction(
                     rows, name, withoutLaterColumns(source, rows), !own.get().returnsRows() && !source.ordinality());
         }
-        Optional<String> listed =
-                source.call() instanceof Node.Call call && call.arguments().isEmpty() && !source.ordinality()
-                        ? analysis.catalog.relationOfFunction(call.name())
-                        : Optional.empty();
+        Optional<String> listed = source.call() instanceof Node.Call call && !source.ordinality()
+                ? analysis.catalog.relationOfFunction(
+                        call.name(), call.arguments().size())
+                : Optional.empty();
         if (listed.isPresent()) {
             return table(new Source.Table(
                     null,

@@ -306,8 +306,8 @@ public final class RelationNamespace {
         }
 
         @Override
-        public Optional<String> relationOfFunction(String name) {
-            return namespace.systemSchema().relationOfFunction(name);
+        public Optional<String> relationOfFunction(String name, int arguments) {
+            return namespace.systemSchema().relationOfFunction(name, arguments);
         }
 
         @Override

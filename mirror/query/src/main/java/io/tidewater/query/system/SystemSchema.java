@@ -113,8 +113,8 @@ final class SystemSchema {
         return functions.containsKey(name) ? functions.get(name) : List.of();
     }
 
-    Optional<String> relationOfFunction(String name) {
-        return Optional.ofNullable(relationsOfFunctions.get(name));
+    Optional<String> relationOfFunction(String name, int arguments) {
+        return Optional.ofNullable(relationsOfFunctions.get(name + "/" + arguments));
     }
 
     private void define(TokenCursor tokens) {
@@ -171,7 +171,7 @@ final class SystemSchema {
         tokens.expectSymbol(")");
         tokens.expectKeyword("returns");
         if (tokens.acceptKeyword("setof")) {
-            relationsOfFunctions.put(name, tokens.expectIdentifier());
+            relationsOfFunctions.put(name + "/" + parameters.size(), tokens.expectIdentifier());
             return;
         }
         SqlType result = type(tokens);

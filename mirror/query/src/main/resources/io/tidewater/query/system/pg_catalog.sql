@@ -871,6 +871,10 @@ CREATE FUNCTION "#partition_keys" () RETURNS json LANGUAGE internal;
 CREATE FUNCTION pg_get_partkeydef (oid) RETURNS text RETURN "#partition_keys" () ->> $1::text;
 
 -- Sequences, triggers and the like are not mirrored.
+CREATE TABLE pg_catalog.tidewater_sequence_data (last_value int8, is_called bool);
+
+CREATE FUNCTION pg_get_sequence_data (regclass) RETURNS SETOF tidewater_sequence_data LANGUAGE internal;
+
 CREATE FUNCTION shobj_description(oid, name) RETURNS text RETURN NULL;
 
 CREATE FUNCTION pg_get_serial_sequence(text, text) RETURNS text RETURN NULL;
