@@ -12,7 +12,8 @@ import java.util.OptionalInt;
  *
  * @param id the version that first defined it
  * @param columnId the column whose values it finds. In a child table that is the one which refers to the parent.
- * @param ancestors for a child table, the way to its tenant, from the parent upward. Its entries are then sorted by {@link Labels}.
+ * @param ancestors for a child table, the way to its tenant, from the parent upward.
+ * @param byTenant whether its entries are sorted by their tenants' {@link Labels labels}, which serves no ranges. A child's are.
  * @param orderColumnId what the entries of one value or label are sorted by. NULL counts as some value of the type.
  * @param heldColumnIds the columns whose values its entries hold, among them those two and the table's key
  * @param usedMillis about when a query last used it, by the log's clock
@@ -21,6 +22,7 @@ public record IndexDefinition(
         long id,
         int columnId,
         List<Ancestor> ancestors,
+        boolean byTenant,
         OptionalInt orderColumnId,
         List<Integer> heldColumnIds,
         Origin origin,
@@ -37,6 +39,21 @@ public record IndexDefinition(
     public IndexDefinition {
         ancestors = List.copyOf(ancestors);
         heldColumnIds = List.copyOf(heldColumnIds);
+        if (!byTenant && !ancestors.isEmpty()) {
+            throw new IllegalArgumentException("The index of a child table is sorted by tenant");
+        }
+    }
+
+    /** One that is sorted by tenant only if it is a child's. */
+    public IndexDefinition(
+            long id,
+            int columnId,
+            List<Ancestor> ancestors,
+            OptionalInt orderColumnId,
+            List<Integer> heldColumnIds,
+            Origin origin,
+            long usedMillis) {
+        this(id, columnId, ancestors, !ancestors.isEmpty(), orderColumnId, heldColumnIds, origin, usedMillis);
     }
 
     /** One that is sorted by a column of its own table, and by nothing else. */
@@ -68,7 +85,7 @@ public record IndexDefinition(
 
     /** What its entries are sorted by first. */
     public Column sortColumn(TableSchema table) {
-        return isChild() ? Labels.LABEL : table.column(columnId).orElseThrow();
+        return byTenant ? Labels.LABEL : table.column(columnId).orElseThrow();
     }
 
     /** The held columns that have not been dropped, in the table's order. */
@@ -82,20 +99,32 @@ public record IndexDefinition(
     public boolean storesLike(IndexDefinition other) {
         return columnId == other.columnId
                 && ancestors.equals(other.ancestors)
+                && byTenant == other.byTenant
                 && orderColumnId.equals(other.orderColumnId)
                 && heldColumnIds.equals(other.heldColumnIds);
     }
 
     public IndexDefinition with(Origin newOrigin, long newUsedMillis) {
-        return new IndexDefinition(id, columnId, ancestors, orderColumnId, heldColumnIds, newOrigin, newUsedMillis);
+        return new IndexDefinition(
+                id, columnId, ancestors, byTenant, orderColumnId, heldColumnIds, newOrigin, newUsedMillis);
+    }
+
+    /** The column's type must have {@link Labels#hasCodes codes}. */
+    public IndexDefinition sortedByTenant() {
+        return new IndexDefinition(id, columnId, ancestors, true, orderColumnId, heldColumnIds, origin, usedMillis);
     }
 
     public IndexDefinition withId(long newId) {
-        return new IndexDefinition(newId, columnId, ancestors, orderColumnId, heldColumnIds, origin, usedMillis);
+        return new IndexDefinition(
+                newId, columnId, ancestors, byTenant, orderColumnId, heldColumnIds, origin, usedMillis);
     }
 
     void writeTo(ByteOutput out) {
-        out.writeVarLong(0); // Earlier formats start with the id, which is never zero.
+        // An id is never zero. Up to format 3 it comes first, and in format 4 after one zero.
+        out.writeVarLong(0);
+        if (byTenant) {
+            out.writeVarLong(0);
+        }
         out.writeVarLong(id);
         out.writeVarLong(columnId);
         out.writeList(ancestors, ancestor -> ancestor.writeTo(out));
@@ -111,13 +140,15 @@ public record IndexDefinition(
             return new IndexDefinition(
                     first, in.readVarInt(), in.readList(in::readVarInt), in.readBoolean(), in.readVarLong());
         }
-        return new IndexDefinition(
-                in.readVarLong(),
+        long second = in.readVarLong();
+        var index = new IndexDefinition(
+                second == 0 ? in.readVarLong() : second,
                 in.readVarInt(),
                 in.readList(() -> Ancestor.readFrom(in)),
                 in.readOptionalInt(),
                 in.readList(in::readVarInt),
                 in.readChoice(Origin.values()),
                 in.readVarLong());
+        return second == 0 ? index.sortedByTenant() : index;
     }
 }

@@ -8,14 +8,16 @@ import java.util.stream.Stream;
 
 /**
  * An index's entries for some target files, sorted by value or by label. It has one for every row that was live in them when it was
- * written, unless the value is NULL. So it stays right as rows are deleted and files removed.
+ * written, unless the value is NULL and names no tenant. So it stays right as rows are deleted and files removed.
  *
  * @param fileIds ascending
  * @param parts in the order of their values. Each is a series of pages, and has their directory in the place of an index.
  * @param links for a child table, parts that have each pair of {@link Labels#LINK} and {@link Labels#LABEL} among the entries at
  *     least once, sorted by both
+ * @param packed false for a run of format 4 or before. Its pages are Parquet files, and its labels are the tenants' codes.
  */
-public record IndexRun(List<Long> fileIds, List<DataFile> parts, List<DataFile> links, Labelled labelled) {
+public record IndexRun(
+        List<Long> fileIds, List<DataFile> parts, List<DataFile> links, Labelled labelled, boolean packed) {
     /**
      * When a child table's entries got their labels. Each has {@link Labels#NONE}, or the tenant of a parent that was live at
      * some position from this one on.
@@ -45,6 +47,10 @@ public record IndexRun(List<Long> fileIds, List<DataFile> parts, List<DataFile> 
         parts = List.copyOf(parts);
         links = List.copyOf(links);
         labelled = links.isEmpty() ? Labelled.NEVER : labelled;
+    }
+
+    public IndexRun(List<Long> fileIds, List<DataFile> parts, List<DataFile> links, Labelled labelled) {
+        this(fileIds, parts, links, labelled, false);
     }
 
     public IndexRun(List<Long> fileIds, List<DataFile> parts, List<DataFile> links) {
@@ -82,8 +88,11 @@ public record IndexRun(List<Long> fileIds, List<DataFile> parts, List<DataFile> 
     }
 
     public void writeTo(ByteOutput out) {
-        if (!links.isEmpty()) {
+        if (packed || !links.isEmpty()) {
             out.writeVarLong(0); // A run has files, so this cannot be taken for their number.
+            if (packed) {
+                out.writeVarLong(0); // Format 4 has links here, and at least one.
+            }
             writeParts(links, out);
             out.writeVarLong(labelled.position);
             out.writeVarLong(labelled.millis);
@@ -97,9 +106,11 @@ public record IndexRun(List<Long> fileIds, List<DataFile> parts, List<DataFile> 
         if (!fileIds.isEmpty()) {
             return new IndexRun(fileIds, readParts(in), List.of());
         }
-        List<DataFile> links = readParts(in);
+        List<DataFile> first = readParts(in);
+        boolean packed = first.isEmpty();
+        List<DataFile> links = packed ? readParts(in) : first;
         var labelled = new Labelled(in.readVarLong(), in.readVarLong());
-        return new IndexRun(in.readList(in::readVarLong), readParts(in), links, labelled);
+        return new IndexRun(in.readList(in::readVarLong), readParts(in), links, labelled, packed);
     }
 
     private static void writeParts(List<DataFile> parts, ByteOutput out) {
