@@ -52,7 +52,7 @@ public final class Inputs {
     }
 
     public static Extent extent(DataFile file) {
-        return new Extent(file.object(), file.offset(), file.length());
+        return Extent.of(file);
     }
 
     public ParquetReader open(DataFile file) {

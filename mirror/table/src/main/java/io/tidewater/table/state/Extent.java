@@ -5,11 +5,16 @@ import io.tidewater.objects.ObjectStore;
 import io.tidewater.table.codec.ByteInput;
 import io.tidewater.table.codec.ByteOutput;
 import io.tidewater.table.codec.CorruptDataException;
+import io.tidewater.table.parquet.DataFile;
 import io.tidewater.table.parquet.MissingFileException;
 import io.tidewater.table.parquet.StoredRange;
 
 /** A range of an object. */
 public record Extent(String object, long offset, int length) {
+    public static Extent of(DataFile file) {
+        return new Extent(file.object(), file.offset(), file.length());
+    }
+
     /** Throws {@link MissingFileException} once cleanup has deleted the object. */
     public byte[] read(Environment environment, ObjectStore store) {
         return StoredRange.read(environment, object, () -> store.get(object, offset, length));

@@ -3,7 +3,10 @@ package io.tidewater.table.state;
 import io.tidewater.table.codec.ByteInput;
 import io.tidewater.table.codec.ByteOutput;
 import io.tidewater.table.parquet.DataFile;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Stream;
 
 /**
@@ -15,9 +18,15 @@ import java.util.stream.Stream;
  * @param links for a child table, parts that have each pair of {@link Labels#LINK} and {@link Labels#LABEL} among the entries at
  *     least once, sorted by both
  * @param packed false for a run of format 4 or before. Its pages are Parquet files, and its labels are the tenants' codes.
+ * @param dictionaries by {@link Extent#of the extent} of each part whose pages may have codes. Neighbours mostly share theirs.
  */
 public record IndexRun(
-        List<Long> fileIds, List<DataFile> parts, List<DataFile> links, Labelled labelled, boolean packed) {
+        List<Long> fileIds,
+        List<DataFile> parts,
+        List<DataFile> links,
+        Labelled labelled,
+        boolean packed,
+        Map<Extent, Extent> dictionaries) {
     /**
      * When a child table's entries got their labels. Each has {@link Labels#NONE}, or the tenant of a parent that was live at
      * some position from this one on.
@@ -47,10 +56,24 @@ public record IndexRun(
         parts = List.copyOf(parts);
         links = List.copyOf(links);
         labelled = links.isEmpty() ? Labelled.NEVER : labelled;
+        dictionaries = Map.copyOf(dictionaries);
+    }
+
+    /** A packed run of the parts and links of these, which have the same files and hold ascending ranges. */
+    public static IndexRun joining(List<IndexRun> ranges) {
+        Map<Extent, Extent> dictionaries = new HashMap<>();
+        ranges.forEach(range -> dictionaries.putAll(range.dictionaries));
+        return new IndexRun(
+                ranges.getFirst().fileIds,
+                ranges.stream().flatMap(range -> range.parts.stream()).toList(),
+                ranges.stream().flatMap(range -> range.links.stream()).toList(),
+                Labelled.earliest(ranges),
+                true,
+                dictionaries);
     }
 
     public IndexRun(List<Long> fileIds, List<DataFile> parts, List<DataFile> links, Labelled labelled) {
-        this(fileIds, parts, links, labelled, false);
+        this(fileIds, parts, links, labelled, false, Map.of());
     }
 
     public IndexRun(List<Long> fileIds, List<DataFile> parts, List<DataFile> links) {
@@ -62,12 +85,39 @@ public record IndexRun(
         return fileIds.getFirst();
     }
 
+    /** Empty if the part's pages have no codes. */
+    public Optional<Extent> dictionariesOf(DataFile part) {
+        return Optional.ofNullable(dictionaries.get(Extent.of(part)));
+    }
+
+    /** Each once, in the order of the parts. */
+    public List<Extent> allDictionaries() {
+        return dictionaries.isEmpty()
+                ? List.of()
+                : parts.stream()
+                        .flatMap(part -> dictionariesOf(part).stream())
+                        .distinct()
+                        .toList();
+    }
+
+    /** Only some of its parts and links. */
+    public IndexRun with(List<DataFile> someParts, List<DataFile> someLinks) {
+        Map<Extent, Extent> needed = new HashMap<>();
+        someParts.forEach(part -> dictionariesOf(part).ifPresent(extent -> needed.put(Extent.of(part), extent)));
+        return new IndexRun(fileIds, someParts, someLinks, labelled, packed, needed);
+    }
+
+    public IndexRun withFileIds(List<Long> ids) {
+        return new IndexRun(ids, parts, links, labelled, packed, dictionaries);
+    }
+
     public long entries() {
         return parts.stream().mapToLong(DataFile::rows).sum();
     }
 
     public long bytes() {
-        return stored().mapToLong(DataFile::length).sum();
+        return stored().mapToLong(DataFile::length).sum()
+                + allDictionaries().stream().mapToLong(Extent::length).sum();
     }
 
     /** The live rows of those of its files that the table still has. */
@@ -84,7 +134,8 @@ public record IndexRun(
     }
 
     public Stream<String> objects() {
-        return stored().map(DataFile::object);
+        return Stream.concat(
+                stored().map(DataFile::object), allDictionaries().stream().map(Extent::object));
     }
 
     public void writeTo(ByteOutput out) {
@@ -99,6 +150,12 @@ public record IndexRun(
         }
         out.writeList(fileIds, out::writeVarLong);
         writeParts(parts, out);
+        if (packed) {
+            List<Extent> all = allDictionaries();
+            out.writeList(all, extent -> extent.writeTo(out));
+            parts.forEach(part ->
+                    out.writeVarLong(dictionariesOf(part).map(all::indexOf).orElse(-1) + 1L));
+        }
     }
 
     public static IndexRun readFrom(ByteInput in) {
@@ -110,7 +167,21 @@ public record IndexRun(
         boolean packed = first.isEmpty();
         List<DataFile> links = packed ? readParts(in) : first;
         var labelled = new Labelled(in.readVarLong(), in.readVarLong());
-        return new IndexRun(in.readList(in::readVarLong), readParts(in), links, labelled, packed);
+        List<Long> files = in.readList(in::readVarLong);
+        List<DataFile> parts = readParts(in);
+        return new IndexRun(files, parts, links, labelled, packed, packed ? readDictionaries(parts, in) : Map.of());
+    }
+
+    private static Map<Extent, Extent> readDictionaries(List<DataFile> parts, ByteInput in) {
+        List<Extent> all = in.readList(() -> Extent.readFrom(in));
+        Map<Extent, Extent> dictionaries = new HashMap<>();
+        for (DataFile part : parts) {
+            int number = in.readVarInt();
+            if (number > 0) {
+                dictionaries.put(Extent.of(part), all.get(number - 1));
+            }
+        }
+        return dictionaries;
     }
 
     private static void writeParts(List<DataFile> parts, ByteOutput out) {
