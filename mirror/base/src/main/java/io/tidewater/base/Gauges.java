@@ -33,8 +33,8 @@ public final class Gauges {
     public static final String QUERY_P99_SECONDS = "query_p99_seconds";
     /** Query node: the process id of its worker for heavy queries. */
     public static final String WORKER_PID = "worker_process_id";
-    /** Query node: how many of its tenants it has yet to load ahead. */
-    public static final String TENANTS_TO_LOAD = "tenants_to_load";
+    /** Query node: the bytes of its own tenants' pages that it has room for, and has yet to fetch. */
+    public static final String LACKING_PAGE_BYTES = "lacking_page_bytes";
 
     /** A query node's shapes, with those that it is still building. */
     public static final String SHAPES = "maintained_shapes";

@@ -15,6 +15,8 @@ import io.tidewater.objects.ObjectStore;
 import io.tidewater.scan.Cancellation;
 import io.tidewater.scan.ReadException.Reason;
 import io.tidewater.scan.cache.Storage;
+import io.tidewater.scan.index.BucketRanks;
+import io.tidewater.scan.index.PageKeeper;
 import io.tidewater.scan.snapshot.History;
 import io.tidewater.scan.snapshot.MirrorSnapshot;
 import io.tidewater.scan.view.TableCaches;
@@ -29,6 +31,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -80,6 +83,7 @@ final class Follower {
             Stream.of(Database.values()).map(_ -> new Tail()).toList();
     private volatile @Nullable Loaded loaded;
     private volatile Awaited awaited = new Awaited(0, 0);
+    private volatile BucketRanks buckets = BucketRanks.ALL;
     private long sweptNanos;
     private long batchBytes;
     private long notedMark = -1;
@@ -154,6 +158,25 @@ final class Follower {
                 .ifPresent(now -> now.caches()
                         .slices()
                         .keepUp(() -> now.served(Database.LIVE).snapshot(), retention));
+    }
+
+    /** Returns whether there is more to do at once. */
+    boolean keepPages() {
+        return current().map(now -> now.preparation.keepPages(buckets)).orElse(false);
+    }
+
+    /** See {@link Mirror#own}. */
+    OptionalLong own(BucketRanks ranks) {
+        buckets = ranks;
+        return lackingPageBytes();
+    }
+
+    OptionalLong lackingPageBytes() {
+        return pageKeeper().map(keeper -> keeper.lackingBytes(buckets)).orElseGet(OptionalLong::empty);
+    }
+
+    Optional<PageKeeper> pageKeeper() {
+        return timeline().map(now -> now.caches().runPages().keeper());
     }
 
     /** In the order of {@link Database}. */

@@ -4,6 +4,7 @@ import io.tidewater.base.NodeReport;
 import io.tidewater.scan.Cancellation;
 import io.tidewater.scan.ReadException;
 import io.tidewater.scan.cache.LogHeads;
+import io.tidewater.scan.index.BucketRanks;
 import io.tidewater.scan.run.SplitRunner;
 import io.tidewater.scan.snapshot.AsOf;
 import io.tidewater.scan.snapshot.Snapshot;
@@ -11,6 +12,7 @@ import io.tidewater.scan.snapshot.Stamp;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 
 /** A query node's view of the mirror. Any thread may call it. */
@@ -91,6 +93,14 @@ public interface Mirror {
     /** See {@link LogHeads#ledTo}. */
     default boolean descendsFrom(LogHeads heads) {
         return false;
+    }
+
+    /**
+     * Says which tenants' pages this node is to keep from now on, and returns how many bytes it still lacks of those that it owns.
+     * That is empty until it has found out.
+     */
+    default OptionalLong own(BucketRanks ranks) {
+        return OptionalLong.of(0);
     }
 
     /** Runs splits through this node's caches. Empty while the node starts. */

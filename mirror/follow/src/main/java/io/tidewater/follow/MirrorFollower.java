@@ -35,6 +35,8 @@ import io.tidewater.scan.cache.BoundedCache;
 import io.tidewater.scan.cache.CacheExpiry;
 import io.tidewater.scan.cache.LogHeads;
 import io.tidewater.scan.cache.Storage;
+import io.tidewater.scan.index.BucketRanks;
+import io.tidewater.scan.index.PageKeeper;
 import io.tidewater.scan.run.SplitRunner;
 import io.tidewater.scan.snapshot.AsOf;
 import io.tidewater.scan.snapshot.MirrorSnapshot;
@@ -49,6 +51,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
@@ -220,6 +223,11 @@ public final class MirrorFollower implements Mirror, AutoCloseable {
             follower.keepUpSlices();
             environment.sleep(REQUESTS_PERIOD);
         });
+        loop("keep pages of indexes", () -> {
+            if (!follower.keepPages()) {
+                environment.sleep(VERSIONS_PERIOD);
+            }
+        });
         loop("fetch new changes", () -> {
             CompletableFuture<Void> next =
                     follower.timeline().map(Timeline::nextEntry).orElseGet(CompletableFuture::new);
@@ -246,6 +254,11 @@ public final class MirrorFollower implements Mirror, AutoCloseable {
     /** See {@link Storage#limitFetchingAhead}. */
     public void limitFetchingAhead(IntSupplier largeRequests) {
         follower.storage().limitFetchingAhead(largeRequests);
+    }
+
+    @Override
+    public OptionalLong own(BucketRanks ranks) {
+        return follower.own(ranks);
     }
 
     /** See {@link BoundedCache#lend}. */
@@ -311,6 +324,7 @@ public final class MirrorFollower implements Mirror, AutoCloseable {
 
             follower.keepUpSlices();
             follower.requestIndexes();
+            follower.keepPages();
             failures.clear();
         } catch (StoreException | NoAnswerException | BelowFloorException | MissingFileException e) {
             failures.put("follow the logs", describe(e));
@@ -449,6 +463,11 @@ public final class MirrorFollower implements Mirror, AutoCloseable {
         metrics.watch("memory_cache_bytes", storage.memory()::usedBytes);
         metrics.watch("memory_cache_loads_total", storage.memory()::loads);
         metrics.watch("disk_cache_bytes", storage.disk()::usedBytes);
+        metrics.watch(
+                "kept_page_bytes",
+                () -> follower.pageKeeper().map(PageKeeper::keptBytes).orElse(0L));
+        metrics.watch(
+                Gauges.LACKING_PAGE_BYTES, () -> follower.lackingPageBytes().orElse(0));
         Supplier<Optional<TableCaches>> caches = () -> follower.timeline().map(Timeline::caches);
         metrics.watch("slice_loads_total", caches, now -> now.slices().loads());
         metrics.watch(

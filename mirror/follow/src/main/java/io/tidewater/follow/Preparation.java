@@ -1,6 +1,8 @@
 package io.tidewater.follow;
 
 import com.google.common.collect.Lists;
+import io.tidewater.scan.index.BucketRanks;
+import io.tidewater.scan.index.PageKeeper;
 import io.tidewater.scan.snapshot.History;
 import io.tidewater.scan.snapshot.MirrorSnapshot;
 import io.tidewater.scan.split.Part;
@@ -22,6 +24,8 @@ import java.util.concurrent.CompletableFuture;
 /** Warms the tables in use for what {@code live} is about to serve: batches ahead of its position, and new versions. */
 final class Preparation {
     private static final Duration BATCH_LIMIT = Duration.ofSeconds(2);
+    /** For so long it goes on fetching pages before it looks at the version and its buckets again. */
+    private static final Duration PAGES_LIMIT = Duration.ofSeconds(2);
 
     private final Timeline timeline;
     private final TableCaches caches;
@@ -113,11 +117,18 @@ final class Preparation {
         new Warmer(caches, limit).fetch(Lists.transform(pending, Map.Entry::getValue));
     }
 
+    /** See {@link PageKeeper#step}. */
+    boolean keepPages(BucketRanks ranks) {
+        MirrorSnapshot live = timeline.history().served(caches);
+        return caches.runPages()
+                .keeper()
+                .step(live.state().tables(), ranks, Set.copyOf(caches.inUse(live::has)), PAGES_LIMIT);
+    }
+
     void warmRecentFiles(Duration limit) {
         MirrorSnapshot live = timeline.history().served(caches);
         List<TableParts> tables = Lists.transform(caches.inUse(live::has), live::parts);
         var warmer = new Warmer(caches, limit);
-        warmer.fetchRuns(tables);
         tables.forEach(warmer::fetchDeletes);
         warmer.fetchRecent(tables);
     }
@@ -143,10 +154,12 @@ final class Preparation {
                     .filter(part -> !known.contains(part.identity()))
                     .toList());
         }
+        caches.runPages()
+                .keeper()
+                .prepare(history.version().tables(), version.tables(), Set.copyOf(caches.inUse(after::has)), limit);
         warmer.fetch(files(tables, added));
         decode(warmer, tables, added);
         tables.forEach(warmer::fetchDeletes);
-        warmer.fetchRuns(tables);
         // The first pass takes long enough for further batches to arrive.
         for (int pass = 0; pass < 2 && timeline.history().canAdopt(version); pass++) {
             History adopted = timeline.history().adopt(version);

@@ -109,7 +109,6 @@ public final class QueryNode implements Node {
                 .start(
                         () -> mirror.report().serving(),
                         new OwnTenants.Load(
-                                () -> engine.queuedLight() > 0,
                                 engine::servesDashboards,
                                 () -> (engine.isHeavyLaneIdle() ? 0 : 1) + shapes.upkeepCores()));
         warmUp = new WarmUp(

@@ -90,12 +90,13 @@ record Training(
             System.out.printf("Trained for %.0f s. %s%n", Micros.secondsSince(start), indexes.description);
             if (portal.isPresent()) {
                 ClusterStatus status = cluster.status();
-                long toLoad = total(status, Gauges.TENANTS_TO_LOAD);
+                long toLoad = total(status, Gauges.LACKING_PAGE_BYTES);
                 long shapes = total(status, Gauges.SHAPES);
                 shaped = shapes > mostShapes || total(status, Gauges.SHAPE_BUILDS) > 0 ? Micros.now() : shaped;
                 mostShapes = Math.max(mostShapes, shapes);
                 System.out.printf(
-                        "        %s; %,d tenants to load; %d shapes%n", visits.progress(PROGRESS), toLoad, shapes);
+                        "        %s; %,d bytes of pages to fetch; %d shapes%n",
+                        visits.progress(PROGRESS), toLoad, shapes);
                 boolean isReady = indexes.areComplete && toLoad == 0 && Micros.now() > changed + SETTLED;
                 unready = isReady ? unready : Micros.now();
                 isDone = isReady && Micros.now() > Math.min(shaped + SETTLED, unready + MOST_FOR_SHAPES);

@@ -86,6 +86,7 @@ public final class Forwarder {
             NodeContext context,
             QueryPeers peers,
             ThisNode self,
+            Owners owners,
             Division division,
             QueryEngine engine,
             MaintainedAnswers maintained) {
@@ -95,7 +96,7 @@ public final class Forwarder {
         this.engine = engine;
         this.maintained = maintained;
         environment = context.environment();
-        owners = new Owners(self, peers, environment);
+        this.owners = owners;
         calls = new OwnerCalls(owners, environment, context.metrics());
         largeRows = context.get(Settings.QUERY_SPREAD_ROWS);
         routeSettings = Router.settings(context);
@@ -157,7 +158,7 @@ public final class Forwarder {
                         && mayBeLarge(query))
                 .map(inputs -> new Destination(
                         Optional.empty(),
-                        owners.ofStatement(new TenantHash(query.plan().sql().hashCode())),
+                        owners.ofStatement(TenantHash.ofStatement(query.plan().sql())),
                         inputs));
     }
 

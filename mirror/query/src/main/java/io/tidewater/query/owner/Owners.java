@@ -1,5 +1,6 @@
 package io.tidewater.query.owner;
 
+import com.google.common.collect.Sets;
 import io.tidewater.base.Environment;
 import io.tidewater.base.peer.QueryPeer;
 import io.tidewater.base.peer.QueryPeer.Health;
@@ -10,12 +11,13 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Chooses who does a tenant's run: the node with the highest {@linkplain TenantHash#claimOf claim} that is fit for it. A node is
+ * Chooses who does a tenant's run: the node with the highest {@linkplain Claims claim} that is fit for it. A node is
  * passed over if it does not serve, has not taken the tenant over, is silent, is slower than the others, or has a far longer
  * queue than this one. This node does what no other is fit for.
  */
@@ -34,6 +36,7 @@ public final class Owners {
     private final Environment environment;
     private final TenantCosts costs = new TenantCosts();
     private final Map<String, OwnerTimes> times = new ConcurrentHashMap<>();
+    private volatile Claims claims;
     private volatile long usualNanos;
     private volatile long refreshedNanos;
 
@@ -42,7 +45,24 @@ public final class Owners {
         this.self = self;
         this.peers = peers;
         this.environment = environment;
+        claims = new Claims(Set.of(self.name()));
         refreshedNanos = environment.nanoTime() - REFRESH_NANOS;
+    }
+
+    /** Among all nodes that it has ever met. One that came later may know fewer, and differ on a few buckets' first and second. */
+    Claims claims() {
+        for (QueryPeer peer : peers.connected()) {
+            if (!claims.nodes().contains(peer.name())) {
+                meet(peer.name());
+            }
+        }
+        return claims;
+    }
+
+    private synchronized void meet(String node) {
+        if (!claims.nodes().contains(node)) {
+            claims = new Claims(Sets.union(claims.nodes(), Set.of(node)));
+        }
     }
 
     public QueryPeer first(TenantHash tenant) {
@@ -51,12 +71,14 @@ public final class Owners {
 
     /** Who keeps a statement's shapes: a node for analyses if there is one. Another would have to scan and build them anew, so being slow or busy loses it none. */
     public QueryPeer ofStatement(TenantHash statement) {
+        Claims ranking = claims();
         return Stream.concat(
                         Stream.of(self),
                         peers.connected().stream()
                                 .filter(peer -> peer.health() != Health.SILENT || Reserve.isAside(peer)))
                 .filter(node -> node.standing().serving())
-                .max(Comparator.comparing(Reserve::isAside).thenComparingLong(node -> statement.claimOf(node.name())))
+                .max(Comparator.comparing(Reserve::isAside)
+                        .thenComparingLong(node -> ranking.of(statement.bucket(), node.name())))
                 .orElse(self);
     }
 
@@ -64,13 +86,20 @@ public final class Owners {
         return best(tenant, first);
     }
 
+    /** While no node has taken the tenant over, as when all have just started, the one that is fetching its pages gets it. */
     private QueryPeer best(TenantHash tenant, @Nullable QueryPeer but) {
+        QueryPeer holder = best(tenant, but, tenant.step() + 1);
+        return holder.standing().share() > tenant.step() ? holder : best(tenant, but, 0);
+    }
+
+    private QueryPeer best(TenantHash tenant, @Nullable QueryPeer but, int leastShare) {
         long now = environment.nanoTime();
+        Claims ranking = claims();
         QueryPeer best = self;
-        long highest = self.standing().share() > tenant.step() ? tenant.claimOf(self.name()) : Long.MIN_VALUE;
+        long highest = hasShare(self, leastShare) ? ranking.of(tenant.bucket(), self.name()) : Long.MIN_VALUE;
         for (QueryPeer peer : peers.connected()) {
-            long claim = tenant.claimOf(peer.name());
-            if (claim > highest && !peer.equals(but) && isFit(peer, tenant, now)) {
+            long claim = ranking.of(tenant.bucket(), peer.name());
+            if (claim > highest && !peer.equals(but) && hasShare(peer, leastShare) && isFit(peer, tenant, now)) {
                 best = peer;
                 highest = claim;
             }
@@ -78,12 +107,15 @@ public final class Owners {
         return best;
     }
 
+    private static boolean hasShare(QueryPeer node, int leastShare) {
+        return leastShare > 0 ? node.standing().share() >= leastShare : !Reserve.isAside(node);
+    }
+
     private boolean isFit(QueryPeer peer, TenantHash tenant, long now) {
         Health health = peer.health();
         Standing standing = peer.standing();
         int excess = standing.waiting() - 2 * self.standing().waiting();
         return standing.serving()
-                && standing.share() > tenant.step()
                 && health != Health.SILENT
                 && excess <= (costs.isBusy(tenant, now) ? EXCESS_FOR_BUSY_TENANT : EXCESS_FOR_ANY_TENANT)
                 && (!isSlow(peer, health, now) || areMostSlow(now));

@@ -31,6 +31,7 @@ import io.tidewater.query.forward.PeerPlans;
 import io.tidewater.query.forward.PeerRuns;
 import io.tidewater.query.owner.Division;
 import io.tidewater.query.owner.OwnTenants;
+import io.tidewater.query.owner.Owners;
 import io.tidewater.query.owner.ThisNode;
 import io.tidewater.query.plan.Translations;
 import io.tidewater.query.route.MaintainedAnswers;
@@ -81,12 +82,13 @@ public final class QueryBackend implements Backend, AutoCloseable {
         var runs = new PeerRuns(
                 context, mirror, router, new PeerPlans(translations, users.access(), users.views()::current), division);
         asOwner = new ThisNode(context.self().name(), runs::answer, engine::queued, sessionThreads(), peers);
-        ownTenants = new OwnTenants(context, asOwner, peers, division, () -> mirror.latest(Database.LIVE));
+        var owners = new Owners(asOwner, peers, context.environment());
+        ownTenants = new OwnTenants(context, asOwner, peers, owners, division, mirror::own);
         shared = new Shared(
                 context,
                 mirror,
                 router,
-                new Forwarder(context, peers, asOwner, division, engine, maintained),
+                new Forwarder(context, peers, asOwner, owners, division, engine, maintained),
                 maintained,
                 new Companion(context),
                 new SharedPlaces(Math.toIntExact(context.get(Settings.COMPANION_STATEMENTS))),

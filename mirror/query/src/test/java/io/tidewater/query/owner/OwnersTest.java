@@ -9,7 +9,9 @@ import io.tidewater.base.peer.QueryPeer;
 import io.tidewater.base.peer.QueryPeer.Health;
 import io.tidewater.base.peer.Standing;
 import io.tidewater.engine.result.HeldRows;
+import io.tidewater.scan.index.BucketRanks;
 import io.tidewater.table.schema.Value;
+import io.tidewater.table.state.Labels;
 import io.tidewater.testkit.SeededEnvironment;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -69,6 +71,40 @@ class OwnersTest {
         assertThat(quarter)
                 .hasSizeBetween(1100, 1400)
                 .isEqualTo(ofLast.stream().filter(tenant -> tenant.step() < 256).toList());
+    }
+
+    @Test
+    void aNodeKeepsThePagesOfTheBucketsThatItIsAskedForFirstAndSecond() {
+        List<String> names = nodes.stream().map(QueryPeer::name).toList();
+        assertThat(owners.claims().ranksOf(last.name(), names)).isEqualTo(new BucketRanks(bucket -> {
+            var tenant = new TenantHash(Labels.firstIn(bucket));
+            QueryPeer first = owners.first(tenant);
+            return first.equals(last)
+                    ? 0
+                    : ownerWithout((ScriptedPeer) first, tenant).equals(last) ? 1 : 2;
+        }));
+    }
+
+    private QueryPeer ownerWithout(ScriptedPeer lost, TenantHash tenant) {
+        lost.standing = Standing.ABSENT;
+        QueryPeer heir = owners.first(tenant);
+        lost.standing = Standing.WHOLE;
+        return heir;
+    }
+
+    @Test
+    void whileNoNodeHasTakenATenantOverItsOwnerToBeGetsIt() {
+        nodes.forEach(node -> node.standing = new Standing(true, 0, 0, Standing.Duty.ANY));
+        assertThat(ownedBy(last)).isEqualTo(ofLast);
+    }
+
+    @Test
+    void aNodeThatJoinsTakesItsShareAndFewOtherTenantsMove() {
+        var seven = new Owners(nodes.getFirst(), ScriptedPeer.asPeers(nodes.subList(1, 7)), clock);
+        assertThat(TENANTS.stream()
+                        .filter(tenant -> !owners.first(tenant).equals(last))
+                        .filter(tenant -> !owners.first(tenant).equals(seven.first(tenant))))
+                .hasSizeLessThan(TENANTS.size() / 16);
     }
 
     @Test

@@ -4,13 +4,11 @@ import static io.tidewater.query.server.TestServer.failure;
 import static io.tidewater.query.server.TestServer.rows;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.common.collect.Sets;
 import io.tidewater.base.Environment;
 import io.tidewater.base.Json;
 import io.tidewater.base.peer.IncomingCall;
 import io.tidewater.base.peer.QueryPeer.Health;
 import io.tidewater.base.peer.Standing;
-import io.tidewater.follow.Database;
 import io.tidewater.follow.TenantHistory;
 import io.tidewater.maintained.ShapedNode;
 import io.tidewater.pgwire.server.ScramVerifier;
@@ -26,7 +24,6 @@ import io.tidewater.table.access.SourceAccess;
 import io.tidewater.table.access.User;
 import io.tidewater.table.schema.Attributes;
 import io.tidewater.table.schema.SourceView;
-import io.tidewater.table.schema.Value;
 import io.tidewater.testkit.Eventually;
 import io.tidewater.testkit.ResultRows;
 import io.tidewater.testkit.Slow;
@@ -43,6 +40,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -156,6 +154,7 @@ class TenantOwnersTest {
     @Test
     void aTenantHasOneOwnerHoweverAQueryNamesIt() throws SQLException {
         Set<Optional<String>> owners = new HashSet<>();
+        Set<Optional<String>> ownersOfTexts = new HashSet<>();
         Set<Optional<String>> ownersOfUuids = new HashSet<>();
         try (Connection session = asker.connect("live");
                 Connection other = owner.connect("live")) {
@@ -168,17 +167,18 @@ class TenantOwnersTest {
                         "orders WHERE id = 7 AND tenant = '%d'",
                         "lines l JOIN orders o ON o.id = l.order_id WHERE o.tenant = %d::smallint",
                         "orders WHERE tenant IN (SELECT tenant FROM members WHERE id = 100 + %d)",
-                        "events WHERE tenant = %d",
-                        "notes WHERE tenant = '%d'")) {
+                        "events WHERE tenant = %d")) {
                     assertThat(ownerOf(session, "SELECT * FROM " + from.formatted(tenant)))
                             .as(from)
                             .isEqualTo(expected);
                 }
+                ownersOfTexts.add(ownerOf(session, "SELECT * FROM notes WHERE tenant = '%d'".formatted(tenant)));
                 ownersOfUuids.add(
                         ownerOf(session, "SELECT * FROM files WHERE tenant = '%s'".formatted(new UUID(0, tenant))));
             }
             assertThat(owners)
                     .containsOnly(Optional.of("query-1"), Optional.of("query-2"))
+                    .isEqualTo(ownersOfTexts)
                     .isEqualTo(ownersOfUuids);
             for (String from : List.of(
                     "orders",
@@ -431,37 +431,27 @@ class TenantOwnersTest {
     }
 
     @Test
-    void aNodeThatStartsGetsItsTenantsOnceItHoldsThemAndOneThatStopsHandsThemOver() throws SQLException {
-        try (Connection session = asker.connect("live")) {
-            Set<Value> inUse = new HashSet<>();
-            for (int tenant = 0; tenant < 20; tenant++) {
-                rows(session, ordersOf(tenant));
-                inUse.add(new Value.OfLong(tenant));
-            }
-            assertThat(heldBy(asker)).isNotEmpty().isEqualTo(Sets.difference(inUse, heldBy(owner)));
-
-            var listed = new CompletableFuture<Void>();
-            owner.beforeAnswer = _ -> listed.join();
-            Node added = nodes.start("always");
-            added.backend.ownTenants().start(() -> true, new OwnTenants.Load(() -> false, () -> false, () -> 0));
-            assertThat(added.standing().share()).isZero();
-            listed.complete(null);
-            Eventually.until("it has its whole share", () -> added.standing().equals(Standing.WHOLE));
-            Set<Value> takenOver = heldBy(added);
-
-            owner.backend.ownTenants().close();
-            Eventually.until(
-                    "the others hold all",
-                    () -> Sets.union(heldBy(asker), heldBy(added)).equals(inUse));
-
-            assertThat(takenOver).isNotEmpty();
-            try (Connection there = added.connect("live")) {
-                for (int tenant = 0; tenant < 20; tenant++) {
-                    assertThat(takenOver.contains(new Value.OfLong(tenant)))
-                            .isEqualTo(ownerOf(there, ordersOf(tenant)).equals(Optional.of("query-3")));
-                }
-            }
+    void aNodeThatStartsGetsItsTenantsOnlyOnceItHasFoundThatItLacksNoPages() throws SQLException {
+        Node added = nodes.start("always");
+        var canAnswer = new AtomicBoolean();
+        added.backend.ownTenants().start(canAnswer::get, new OwnTenants.Load(() -> false, () -> 0));
+        try (Connection there = added.connect("live")) {
+            assertThat(ownersOfTwenty(there)).doesNotContain("query-3");
+            canAnswer.set(true);
+            Eventually.until("it has its whole share", () -> {
+                added.mirror.step();
+                return added.standing().equals(Standing.WHOLE);
+            });
+            assertThat(ownersOfTwenty(there)).contains("query-3");
         }
+    }
+
+    private Set<String> ownersOfTwenty(Connection session) throws SQLException {
+        Set<String> owners = new HashSet<>();
+        for (int tenant = 0; tenant < 20; tenant++) {
+            owners.add(ownerOf(session, ordersOf(tenant)).orElseThrow());
+        }
+        return owners;
     }
 
     @Test
@@ -473,7 +463,7 @@ class TenantOwnersTest {
         Node follower = nodes.start("always");
         aside.duty = Optional.of(Standing.Duty.ANALYSES);
         for (Node node : List.of(asker, owner, busy, follower)) {
-            node.backend.ownTenants().start(() -> true, new OwnTenants.Load(() -> false, () -> true, () -> 0));
+            node.backend.ownTenants().start(() -> true, new OwnTenants.Load(() -> true, () -> 0));
         }
         Eventually.until(
                 "the file's last node has followed, and the others take only dashboards",
@@ -493,11 +483,6 @@ class TenantOwnersTest {
         assertThat(busy.count("owner_answers")).isEqualTo(6);
         assertThat(List.of(asker, owner, busy))
                 .allMatch(node -> node.count("runs_for_peers") + node.count("spread_parts") == 0);
-    }
-
-    private static Set<Value> heldBy(Node node) {
-        return Set.copyOf(
-                node.mirror.latest(Database.LIVE).orElseThrow().tenants(1, 2).held());
     }
 
     /** Completes with the first call. */

@@ -81,6 +81,11 @@ public final class BoundedCache {
         return capacityBytes;
     }
 
+    /** Its capacity, less what it has {@linkplain #lend lent}. */
+    public synchronized long roomBytes() {
+        return Math.max(capacityBytes - lentBytes, capacityBytes / 8);
+    }
+
     public synchronized long usedBytes() {
         return recents.bytes.get() + others.bytes.get() + sheltered.bytes.get();
     }
@@ -124,7 +129,7 @@ public final class BoundedCache {
 
     private List<Weighed> makeRoom() {
         List<Weighed> victims = new ArrayList<>();
-        long room = Math.max(capacityBytes - lentBytes, capacityBytes / 8);
+        long room = roomBytes();
         for (int chances = recents.slots.size() + others.slots.size() + sheltered.slots.size(); usedBytes() > room; ) {
             if (!recents.slots.isEmpty() && !recents.slots.getFirst().favoured.getAsBoolean()) {
                 Slot<?> aged = recents.slots.getFirst();

@@ -36,7 +36,7 @@ final class LeftBlocks {
                     .filter(found -> found.serial() <= lastSerial);
             if (block.isPresent()) {
                 blocks.add(block.get());
-            } else if (!path.endsWith(Provenance.FILE)) {
+            } else if (!path.endsWith(Provenance.FILE) && !path.endsWith(Storage.PAGE_FOLDER)) {
                 MoreFiles.deleteRecursively(path, RecursiveDeleteOption.ALLOW_INSECURE);
             }
         }

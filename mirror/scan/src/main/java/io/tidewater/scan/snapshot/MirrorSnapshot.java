@@ -291,6 +291,7 @@ public final class MirrorSnapshot implements Snapshot, TablesAtBatch {
     public void sweepCaches() {
         caches.sweep(this::has, id -> parts(id).all());
         caches.sweepDeletes(version);
+        caches.runPages().sweep(version.tables());
         caches.indexReader()
                 .sweep(version.tables().values().stream()
                         .flatMap(table -> table.indexes().values().stream())

@@ -5,6 +5,7 @@ import io.tidewater.scan.cache.Storage;
 import io.tidewater.scan.chunk.ChunkStore;
 import io.tidewater.scan.index.IndexDemand;
 import io.tidewater.scan.index.IndexReader;
+import io.tidewater.scan.index.RunPages;
 import io.tidewater.scan.slice.Slices;
 import io.tidewater.scan.split.Part;
 import io.tidewater.scan.split.TableAt;
@@ -25,6 +26,7 @@ public final class TableCaches {
     private final Storage storage;
     private final DeleteVectors vectors;
     private final IndexReader indexReader;
+    private final RunPages runPages;
     private final IndexDemand indexDemand;
     private final ChunkStore chunkStore;
     private final Slices slices;
@@ -34,6 +36,7 @@ public final class TableCaches {
         this.storage = storage;
         this.vectors = vectors;
         indexReader = new IndexReader(storage);
+        runPages = new RunPages(storage);
         indexDemand = new IndexDemand(storage.environment());
         chunkStore = new ChunkStore(storage);
         slices = new Slices(this);
@@ -50,6 +53,10 @@ public final class TableCaches {
 
     public IndexReader indexReader() {
         return indexReader;
+    }
+
+    public RunPages runPages() {
+        return runPages;
     }
 
     public IndexDemand indexDemand() {
@@ -110,6 +117,7 @@ public final class TableCaches {
         slices.release();
         chunkStore.release();
         indexReader.sweep(Stream.empty());
+        runPages.release();
         tables.values().forEach(TableCache::release);
     }
 }

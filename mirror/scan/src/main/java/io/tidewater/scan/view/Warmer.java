@@ -1,6 +1,5 @@
 package io.tidewater.scan.view;
 
-import com.google.common.collect.Lists;
 import io.tidewater.base.Environment;
 import io.tidewater.scan.cache.CachedBytes;
 import io.tidewater.scan.cache.Storage;
@@ -9,12 +8,7 @@ import io.tidewater.scan.split.TableAt;
 import io.tidewater.scan.split.TableParts;
 import io.tidewater.scan.view.Usage.Habit;
 import io.tidewater.scan.view.Usage.Need;
-import io.tidewater.table.codec.CorruptDataException;
-import io.tidewater.table.parquet.DataFile;
-import io.tidewater.table.parquet.MissingFileException;
 import io.tidewater.table.schema.Column;
-import io.tidewater.table.state.IndexRun;
-import io.tidewater.table.state.TableIndex;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -24,15 +18,12 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Prepares views before they are served, for a limited time. It only does early what a query would do on first touch,
  * so no answer depends on it.
  */
 public final class Warmer {
-    private static final Logger LOG = LoggerFactory.getLogger(Warmer.class);
     private static final int PARALLEL_FETCHES = 12;
 
     /** Small files this close together in a pack are fetched in one request. */
@@ -107,68 +98,6 @@ public final class Warmer {
         if (storage.diskProblem().isEmpty()) {
             fetch(fitting);
         }
-    }
-
-    /**
-     * Fetches what a search of the table's indexes needs before it can ask for a tenant's pages: directories, and the links of child
-     * tables. Then come the pages of the smallest indexes, as far as the disk cache has ample room.
-     */
-    public void fetchRuns(List<TableParts> tables) {
-        List<TableIndex> indexes = tables.stream()
-                .flatMap(table -> table.version().stream())
-                .flatMap(table -> table.indexes().values().stream())
-                .sorted(Comparator.comparingLong(TableIndex::bytes))
-                .toList();
-        List<IndexRun> runs = indexes.stream()
-                .flatMap(index -> index.runs().values().stream())
-                .toList();
-        List<Runnable> requests = new ArrayList<>();
-        for (DataFile part : runs.stream().flatMap(IndexRun::stored).toList()) {
-            CachedBytes bytes = caches.indexReader().bytesOf(part);
-            if (!bytes.holds(part.indexOffset(), part.indexLength())) {
-                requests.add(() -> bytes.read(part.indexOffset(), part.indexLength()));
-            }
-        }
-        var _ = addIfWithin(
-                storage.disk().capacityBytes() / CACHE_SHARE,
-                runs.stream().flatMap(run -> run.links().stream()).toList(),
-                requests);
-        // Unlike links, pages are not sheltered. Beside many slices they would be evicted, and fetched for ever.
-        long room = storage.disk().unshelteredBytes() / CACHE_SHARE;
-        for (TableIndex index : indexes) {
-            room -= addIfWithin(
-                    room,
-                    index.runs().values().stream()
-                            .flatMap(run -> run.parts().stream())
-                            .toList(),
-                    requests);
-        }
-        if (!requests.isEmpty() && storage.diskProblem().isEmpty()) {
-            run(Lists.transform(requests, Warmer::unlessLost));
-        }
-    }
-
-    /** Returns their size. */
-    private long addIfWithin(long room, List<DataFile> parts, List<Runnable> requests) {
-        long size = parts.stream().mapToLong(DataFile::length).sum();
-        if (size <= room) {
-            parts.stream()
-                    .map(caches.indexReader()::bytesOf)
-                    .filter(bytes -> !bytes.holds(0, bytes.size()))
-                    .forEach(bytes -> requests.addAll(bytes.blockLoads()));
-        }
-        return size;
-    }
-
-    /** A query that needs a lost run asks for its repair. */
-    private static Runnable unlessLost(Runnable request) {
-        return () -> {
-            try {
-                request.run();
-            } catch (MissingFileException | CorruptDataException e) {
-                LOG.debug("A run of an index cannot be fetched", e);
-            }
-        };
     }
 
     /** Loads the stored deletes of the target files that queries have opened. A run may lead to any file, so with an index it loads all that fit. */

@@ -1,5 +1,6 @@
 package io.tidewater.table.page;
 
+import com.google.common.hash.Hashing;
 import com.google.common.primitives.ImmutableIntArray;
 import com.google.common.primitives.Ints;
 import io.tidewater.table.codec.ByteInput;
@@ -21,6 +22,7 @@ public final class Directory {
     public static final int LARGE_PAGE_BYTES = 128 << 10;
 
     private final String object;
+    private final long fingerprint;
     private final int[] columnIds;
     /** One more than there are pages. */
     private final int[] offsets;
@@ -36,6 +38,7 @@ public final class Directory {
     public Directory(String object, byte[] bytes) {
         this.object = object;
         ByteInput in = ByteInput.ofStored("The directory of an index", object, bytes);
+        fingerprint = in.readLong();
         columnIds = Ints.toArray(in.readList(in::readVarInt));
         rows = new int[in.readVarInt()];
         offsets = new int[rows.length + 1];
@@ -52,8 +55,14 @@ public final class Directory {
         bounds = in.readList(() -> BoundsOfPages.read(in, rows.length)).toArray(BoundsOfPages[]::new);
     }
 
-    static byte[] encode(PageLayout layout, List<EncodedPage> pages) {
+    public static byte[] encode(PageLayout layout, List<EncodedPage> pages) {
         var out = new ByteOutput();
+        long fingerprint = 0;
+        for (EncodedPage page : pages) {
+            fingerprint = Words.mix(fingerprint)
+                    + Hashing.farmHashFingerprint64().hashBytes(page.bytes()).asLong();
+        }
+        out.writeLong(fingerprint);
         out.writeList(layout.columns(), column -> out.writeVarLong(column.id()));
         out.writeList(pages, page -> {
             out.writeVarLong(page.rows());
@@ -76,6 +85,17 @@ public final class Directory {
     /** The one that holds the part, to be named if that is damaged. */
     public String object() {
         return object;
+    }
+
+    /** A hash of the bytes of all its pages. */
+    public long fingerprint() {
+        return fingerprint;
+    }
+
+    /** The page that has the byte at an offset. */
+    public int pageAt(int offset) {
+        int found = Arrays.binarySearch(offsets, offset);
+        return found >= 0 ? found : -found - 2;
     }
 
     public int pageCount() {
