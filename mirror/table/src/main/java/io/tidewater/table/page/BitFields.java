@@ -2,6 +2,7 @@ package io.tidewater.table.page;
 
 import io.tidewater.table.codec.ByteOutput;
 import io.tidewater.table.codec.Words;
+import java.util.Arrays;
 
 /** Unsigned numbers of one width, end to end from the lowest bit. One load of eight bytes gives any of them. */
 final class BitFields {
@@ -48,6 +49,33 @@ final class BitFields {
                 word >>>= filled & ~7;
                 filled &= 7;
             }
+        }
+    }
+
+    /** Gives so many fields from a byte on, each plus the base. A load and its check cost more than a shift, so each load gives several. */
+    static void unpack(byte[] bytes, int start, int width, long base, int count, long[] into, int at) {
+        long mask = mask(width);
+        int done = 0;
+        if (width == 0) {
+            Arrays.fill(into, at, at + count, base);
+            return;
+        } else if (width <= MOST_UNALIGNED_BITS / 4) {
+            for (; done < count - 3; done += 4) {
+                long word = get(bytes, start, done * width, -1);
+                into[at + done] = base + (word & mask);
+                into[at + done + 1] = base + (word >>> width & mask);
+                into[at + done + 2] = base + (word >>> 2 * width & mask);
+                into[at + done + 3] = base + (word >>> 3 * width & mask);
+            }
+        } else if (width <= MOST_UNALIGNED_BITS / 2) {
+            for (; done < count - 1; done += 2) {
+                long word = get(bytes, start, done * width, -1);
+                into[at + done] = base + (word & mask);
+                into[at + done + 1] = base + (word >>> width & mask);
+            }
+        }
+        for (; done < count; done++) {
+            into[at + done] = base + get(bytes, start, done * width, mask);
         }
     }
 

@@ -68,7 +68,7 @@ public final class PackedNumbers {
             return 1;
         }
         int count = stretchCount(block);
-        unpackFlat(firsts(block), width(block), least(block), count, firstValues, 0);
+        BitFields.unpack(bytes, firsts(block), width(block), least(block), count, firstValues, 0);
         int lengths = data(block) + STRETCHES_HEAD_BYTES;
         int lengthWidth = lengthWidth(block);
         long mask = BitFields.mask(lengthWidth);
@@ -84,7 +84,7 @@ public final class PackedNumbers {
         int width = width(block);
         long least = least(block);
         if (form(block) == FLAT) {
-            unpackFlat(data(block), width, least, Blocks.rows(rows, block), into, at);
+            BitFields.unpack(bytes, data(block), width, least, Blocks.rows(rows, block), into, at);
             return;
         }
         int firsts = firsts(block);
@@ -93,35 +93,21 @@ public final class PackedNumbers {
         long mask = BitFields.mask(width);
         long lengthMask = BitFields.mask(lengthWidth);
         long step = step(block);
+        int end = at + Blocks.rows(rows, block);
+        // Summing each row's distance from the one before has no branch to mispredict at the end of every stretch.
+        Arrays.fill(into, at, end, step);
+        long last = 0;
         for (int i = 0, count = stretchCount(block), row = at; i < count; i++) {
-            long value = least + BitFields.get(bytes, firsts, i * width, mask);
-            int end = row + 1 + (int) BitFields.get(bytes, lengths, i * lengthWidth, lengthMask);
-            for (; row < end; row++, value += step) {
-                into[row] = value;
-            }
+            long first = least + BitFields.get(bytes, firsts, i * width, mask);
+            int more = (int) BitFields.get(bytes, lengths, i * lengthWidth, lengthMask);
+            into[row] = first - last;
+            last = first + step * more;
+            row += 1 + more;
         }
-    }
-
-    private void unpackFlat(int data, int width, long least, int count, long[] into, int at) {
-        if (width == 0) {
-            Arrays.fill(into, at, at + count, least);
-            return;
-        }
-        byte[] packed = bytes;
-        long mask = BitFields.mask(width);
-        int done = 0;
-        if (width <= Byte.SIZE) {
-            // Eight fields fill whole bytes, and one load has them all.
-            for (int from = data; done + 8 <= count; done += 8, from += width) {
-                long word = Words.littleLong(packed, from);
-                for (int i = 0; i < 8; i++) {
-                    into[at + done + i] = least + (word & mask);
-                    word >>>= width;
-                }
-            }
-        }
-        for (int i = done; i < count; i++) {
-            into[at + i] = least + BitFields.get(packed, data, i * width, mask);
+        long sum = 0;
+        for (int row = at; row < end; row++) {
+            sum += into[row];
+            into[row] = sum;
         }
     }
 
