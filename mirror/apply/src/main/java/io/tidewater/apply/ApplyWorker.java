@@ -95,7 +95,7 @@ public final class ApplyWorker {
         keys = new KeyCache(bench, keyDisk);
         stocker = new KeyStocker(bench, keyDisk);
         vectors = new DeleteVectors(environment, metered, options.limits().keyCacheBytes() / 4);
-        jobs = new JobDuties(bench, keys, vectors, this::state);
+        jobs = new JobDuties(bench, options.name(), keys, vectors, this::state);
         refounder = new Refounder(bench, options.name(), options.mirror(), () -> ApplyControl.beforeKept(bench));
         silence = new Pace(environment, SILENCE);
     }

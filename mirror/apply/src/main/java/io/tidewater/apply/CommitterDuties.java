@@ -143,7 +143,7 @@ final class CommitterDuties {
             case MERGE_INDEXES -> pauseAfter(smallBuilds::mergeRuns);
             case BUILD_LARGE_INDEXES -> {
                 largeBuilds.step();
-                yield largeBuilds.hasPostedJobs() ? POLL.dividedBy(3) : POLL;
+                yield largeBuilds.isIdle() ? POLL : POLL.dividedBy(3);
             }
             case RUN_INDEX_JOBS -> largeBuilds.hasPostedJobs() ? jobs.index(true) : POLL.dividedBy(3);
             case RUN_MORE_INDEX_JOBS -> POLL;

@@ -10,6 +10,7 @@ import io.tidewater.apply.work.Workbench;
 import io.tidewater.table.state.DeleteVectors;
 import io.tidewater.table.state.MirrorState;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
 
@@ -26,12 +27,12 @@ final class JobDuties {
     private final IndexLane secondLane;
     private volatile boolean isIndexing;
 
-    JobDuties(Workbench bench, KeyCache keys, DeleteVectors vectors, Supplier<MirrorState> state) {
+    JobDuties(Workbench bench, String nodeName, KeyCache keys, DeleteVectors vectors, Supplier<MirrorState> state) {
         this.bench = bench;
         this.keys = keys;
         this.vectors = vectors;
         this.state = state;
-        runner = new JobRunner(bench);
+        runner = new JobRunner(bench, nodeName);
         var throttled = new Workbench(bench, new ThrottledStore(bench));
         firstLane = new IndexLane(throttled, vectors, state);
         secondLane = new IndexLane(throttled, vectors, state);
@@ -47,18 +48,21 @@ final class JobDuties {
                 vectors,
                 onCommitter ? firstLane : secondLane,
                 Optional.of(keys).filter(_ -> onCommitter));
-        return runner.step(JobKind.COMPACTION, state.get().epoch(), onCommitter, work)
+        return runner.step(List.of(JobKind.COMPACTION), state.get().epoch(), onCommitter, work)
                 ? Duration.ZERO
                 : POLL.multipliedBy(onCommitter ? 4 : 2);
     }
 
+    /** A standby has a second lane for the short jobs, and the committer has not. */
     Duration index(boolean onCommitter) {
+        List<JobKind> kinds =
+                onCommitter ? List.of(JobKind.INDEX, JobKind.BUILD) : List.of(JobKind.BUILD, JobKind.INDEX);
         MirrorState now = state.get();
         boolean tried = now.tables().values().stream()
                         .anyMatch(table -> !table.indexes().isEmpty())
-                && runner.step(JobKind.INDEX, now.epoch(), onCommitter, (description, names) -> {
+                && runner.step(kinds, now.epoch(), onCommitter, job -> {
                     isIndexing = true;
-                    return firstLane.run(description, names);
+                    return firstLane.run(job, onCommitter);
                 });
         isIndexing = tried;
         return tried ? Duration.ZERO : POLL;
@@ -66,12 +70,14 @@ final class JobDuties {
 
     /** One job waits for the store while the other computes. The board is listed for a second only beside a first. */
     Duration indexBeside() {
-        return isIndexing && runner.step(JobKind.INDEX, state.get().epoch(), false, secondLane::run)
+        return isIndexing
+                        && runner.step(
+                                List.of(JobKind.INDEX), state.get().epoch(), false, job -> secondLane.run(job, false))
                 ? Duration.ZERO
                 : POLL.dividedBy(2);
     }
 
     Duration beat() {
-        return runner.beat();
+        return runner.beat(state.get().epoch());
     }
 }

@@ -110,14 +110,14 @@ class DividedMergesTest {
         assertThat(mirror.liveEntries(state, index).stream().map(RowDigest::of).reduce(RowDigest::plus))
                 .isEqualTo(mirror.read(table).stream().map(RowDigest::of).reduce(RowDigest::plus));
         for (IndexRun run : index.runs().values()) {
-            assertThat(mirror.pages(run.parts(), List.of(indexed)).stream()
+            assertThat(mirror.pages(run, run.parts(), List.of(indexed)).stream()
                             .flatMap(page -> IntStream.range(0, page.size())
                                     .mapToObj(
                                             row -> requireNonNull(page.column(0).value(row))))
                             .toList())
                     .isSortedAccordingTo(ValueOrder.of(indexed.type()));
             var order = new KeyEncoding(List.of(indexed, time), List.of(indexed.id(), time.id()));
-            assertThat(mirror.pages(run.parts(), List.of(indexed, time)))
+            assertThat(mirror.pages(run, run.parts(), List.of(indexed, time)))
                     .allSatisfy(
                             page -> assertThat(KeyOrder.sort(order.keys(page))).isSorted());
         }

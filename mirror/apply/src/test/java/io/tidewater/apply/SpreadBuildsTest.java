@@ -2,6 +2,7 @@ package io.tidewater.apply;
 
 import static io.tidewater.apply.Family.BODY;
 import static io.tidewater.apply.Family.ID;
+import static io.tidewater.apply.Family.MADE_AT;
 import static io.tidewater.apply.Family.OWNER;
 import static io.tidewater.apply.Family.PROJECTS;
 import static io.tidewater.apply.Family.TASKS;
@@ -13,6 +14,8 @@ import io.tidewater.table.index.IndexRequests;
 import io.tidewater.table.row.Operation;
 import io.tidewater.table.schema.ColumnType;
 import io.tidewater.table.schema.TableSchema;
+import io.tidewater.table.schema.Value;
+import io.tidewater.table.state.Change;
 import io.tidewater.table.state.IndexRun;
 import io.tidewater.table.state.Labels;
 import io.tidewater.table.state.TableIndex;
@@ -22,13 +25,17 @@ import io.tidewater.testkit.FaultyStore.Fault;
 import io.tidewater.testkit.FaultyStore.Verb;
 import io.tidewater.testkit.Measured;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.EnumSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
+import java.util.function.IntPredicate;
 import java.util.function.IntUnaryOperator;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -56,6 +63,10 @@ class SpreadBuildsTest {
         final ApplyWorker worker;
 
         Standby(String name) {
+            this(name, LIMITS);
+        }
+
+        Standby(String name, Limits limits) {
             ApplyOptions others = mirror.options;
             worker = new ApplyWorker(
                     mirror.clock,
@@ -66,7 +77,7 @@ class SpreadBuildsTest {
                             others.interval(),
                             others.changesRetention(),
                             others.tablesRetention(),
-                            LIMITS));
+                            limits));
         }
 
         void step() {
@@ -96,46 +107,149 @@ class SpreadBuildsTest {
     }
 
     @Test
-    void standbysSortTheNewestFilesFirstAndThenMergeAllRunsByRanges() {
+    void standbysEachWriteAStretchOfTimeAndNothingIsMerged() {
         var one = new Standby("one");
         var other = new Standby("other");
-        runUntil(this::isBuilt, one, other);
+        runUntil(this::isCovered, one, other);
+        IntStream.range(0, 5).forEach(_ -> second(one, other));
 
-        assertThat(published.iterator().next().fileIds().getLast())
-                .isGreaterThan(tasks().files().lastKey() - FILES / 4);
-        assertThat(entriesWritten()).isEqualTo(2L * TASK_COUNT);
-        assertThat(List.of(one.jobsDone(), other.jobsDone())).allMatch(jobs -> jobs >= 4);
-        assertThat(one.jobsDone() + other.jobsDone()).isGreaterThan(published.size() + 1);
+        assertThat(index().runs().values())
+                .hasSize(3)
+                .allSatisfy(run -> assertThat(run.fileIds())
+                        .hasSizeBetween(FILES / 3 - 1, FILES / 3 + 1)
+                        .hasSize((int) (run.fileIds().getLast() - run.id() + 1)));
+        assertThat(entriesWritten()).isEqualTo(TASK_COUNT);
+        assertThat(List.of(one.jobsDone(), other.jobsDone())).allMatch(jobs -> jobs >= 1);
         assertEachTaskLiesUnderItsTenant(IntStream.range(0, TASK_COUNT));
     }
 
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void aPausedNodeCostsOnlyItsJobAndLeavesNoObject(boolean whileMerging) {
+    @Test
+    void aLargeTenantsPartsLeaveEarlyAndTakeTheirPlacesAmongTheOthers() {
+        var standby = new Standby("standby");
+        runUntil(this::isCovered, standby);
+
+        var large = new Value.OfLong(labelOf(0));
+        for (IndexRun run : index().runs().values()) {
+            assertThat(run.parts())
+                    .filteredOn(part -> large.equals(part.stats(Labels.LABEL).min()))
+                    .isNotEmpty()
+                    .anyMatch(part -> large.equals(part.stats(Labels.LABEL).max()));
+            assertThat(mirror.pages(run, run.parts(), List.of(Labels.LABEL)).stream()
+                            .flatMapToLong(page -> Arrays.stream(Labels.codes(page.column(0))))
+                            .toArray())
+                    .isSorted();
+        }
+    }
+
+    @Test
+    void aNodeWithLittleMemoryCoversWhatFitsAndTheRestIsDividedAgain() {
+        var small = new Standby("small", new Limits(1, 100_000, 1_000_000, 100_000, 10_000, 4, 60_000, 100, 16, 512));
+        runUntil(this::isCovered, small);
+
+        assertThat(published).hasSizeGreaterThan(3);
+        assertEachTaskLiesUnderItsTenant(IntStream.range(0, TASK_COUNT));
+    }
+
+    @Test
+    void aPausedNodeCostsOnlyItsShareAndLeavesNoObject() {
         var paused = new Standby("paused");
         var other = new Standby("other");
-        runUntil(() -> whileMerging ? index().uncovered(tasks()).isEmpty() : published.size() > 3, other);
-        paused.store.once(Verb.CREATE, "tables/", () -> runUntil(this::isBuilt, other), Fault.NONE);
-        paused.step();
+        paused.store.once(Verb.CREATE, "tables/", () -> runUntil(this::isCovered, other), Fault.NONE);
+        runUntil(this::isCovered, paused, other);
 
         assertThat(paused.jobsDone()).isOne();
-        assertThat(entriesWritten()).isEqualTo(2L * TASK_COUNT);
+        assertThat(entriesWritten()).isEqualTo(TASK_COUNT);
         assertNoObjectIsLeftOver();
+        assertEachTaskLiesUnderItsTenant(IntStream.range(0, TASK_COUNT));
+    }
+
+    @Test
+    void aSlowNodesShareIsDoneByTheOthersAndItStops() {
+        var slow = new Standby("slow");
+        var other = new Standby("other");
+        var uploads = new AtomicInteger();
+        slow.store.once(
+                Verb.GET,
+                "tables/",
+                () -> {
+                    runUntil(
+                            () -> {
+                                slow.worker.step(Duty.BEAT_FOR_JOBS);
+                                return isCovered();
+                            },
+                            other);
+                    mirror.clock.sleep(Duration.ofSeconds(5));
+                    slow.worker.step(Duty.BEAT_FOR_JOBS);
+                    slow.store.once(Verb.CREATE, "tables/", uploads::incrementAndGet, Fault.NONE);
+                },
+                Fault.NONE);
+        long start = mirror.clock.nanoTime();
+        runUntil(this::isCovered, slow, other);
+
+        assertThat(Duration.ofNanos(mirror.clock.nanoTime() - start)).isLessThan(Duration.ofSeconds(30));
+        assertThat(uploads).hasValue(0);
+        assertThat(entriesWritten()).isEqualTo(TASK_COUNT);
+        assertEachTaskLiesUnderItsTenant(IntStream.range(0, TASK_COUNT));
+    }
+
+    @Test
+    void aNewCommitterKeepsTheRunsThatWerePublished() {
+        var standby = new Standby("standby");
+        runUntil(() -> !published.isEmpty(), standby);
+        standby.step();
+        mirror.restart();
+        runUntil(this::isCovered, standby);
+
+        assertThat(entriesWritten()).isEqualTo(TASK_COUNT);
+        assertNoObjectIsLeftOver();
+        assertEachTaskLiesUnderItsTenant(IntStream.range(0, TASK_COUNT));
+    }
+
+    @Test
+    void runsOfAnEarlierFormatStayUntilAllTheirFilesAreInNewOnes() {
+        var one = new Standby("one");
+        var other = new Standby("other");
+        runUntil(this::isCovered, one);
+        var old = new IndexRun(List.copyOf(tasks().files().keySet()), List.of(), List.of());
+        long id = index().id();
+        mirror.takeOver()
+                .commit(_ -> Stream.<Change>concat(
+                                index().runs().keySet().stream().map(run -> new Change.IndexRunRemoved(TASKS, id, run)),
+                                Stream.of(new Change.IndexRunAdded(TASKS, id, old)))
+                        .toList());
+        mirror.restart();
+        runUntil(
+                () -> {
+                    assertThat(isCovered()).isTrue();
+                    return !index().runs().containsValue(old);
+                },
+                one,
+                other);
+
+        assertThat(index().runs().values()).hasSize(3).allMatch(IndexRun::packed);
         assertEachTaskLiesUnderItsTenant(IntStream.range(0, TASK_COUNT));
     }
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void aNewCommitterKeepsTheRunsThatWerePublished(boolean whileMerging) {
-        var standby = new Standby("standby");
-        runUntil(() -> whileMerging ? index().uncovered(tasks()).isEmpty() : published.size() > 3, standby);
-        standby.step();
-        mirror.restart();
-        runUntil(this::isBuilt, standby);
+    void anIndexByValueIsThenMergedByRangesWhateverNodePauses(boolean pauses) {
+        var one = new Standby("one");
+        var other = new Standby("other");
+        runUntil(this::isCovered, one, other);
+        IndexRequests.send(mirror.clock, mirror.objects, IndexRequest.create(TASKS, MADE_AT, List.of()));
+        mirror.worker.step(Duty.CHOOSE_INDEXES);
+        Supplier<TableIndex> byValue = () -> tasks().indexes().lastEntry().getValue();
+        runUntil(() -> byValue.get().uncovered(tasks()).isEmpty(), one, other);
+        BooleanSupplier isMerged = () -> byValue.get().runs().size() == 1;
+        if (pauses) {
+            one.store.once(Verb.CREATE, "tables/", () -> runUntil(isMerged, other), Fault.NONE);
+        }
+        long jobs = one.jobsDone() + other.jobsDone();
+        runUntil(isMerged, one, other);
 
-        assertThat(entriesWritten()).isEqualTo(2L * TASK_COUNT);
+        assertThat(one.jobsDone() + other.jobsDone()).isGreaterThan(jobs + 1);
+        assertThat(byValue.get().runs().firstEntry().getValue().entries()).isEqualTo(TASK_COUNT - TASK_COUNT / 50);
         assertNoObjectIsLeftOver();
-        assertEachTaskLiesUnderItsTenant(IntStream.range(0, TASK_COUNT));
     }
 
     @ParameterizedTest
@@ -149,33 +263,21 @@ class SpreadBuildsTest {
             tick();
         });
         slow.store.once(Verb.CREATE, "tables/", dawdle, Fault.NONE);
-        slow.step();
-        tick();
+        runUntil(() -> slow.jobsDone() > 0, slow);
         assertThat(published).hasSize(beats ? 1 : 0);
     }
 
     @Test
-    void aMergeCopiesALargeTenantsPagesAndRewritesTheOthers() {
+    void aMergeLeavesOutDeletedRowsAndDroppedColumns() {
         var standby = new Standby("standby");
-        runUntil(() -> index().uncovered(tasks()).isEmpty(), standby);
+        runUntil(this::isCovered, standby);
+        TableSchema old = family.table(TASKS);
+        mirror.duties.remove(Duty.BUILD_LARGE_INDEXES);
         write(
                 TASKS,
                 Operation.DELETE,
-                IntStream.range(0, TASK_COUNT).filter(task -> task % 11 == 0),
+                IntStream.range(0, TASK_COUNT).filter(task -> task % 3 != 0),
                 task -> task % PROJECT_COUNT);
-        runUntil(this::isBuilt, standby);
-
-        assertThat(labelsByTask().entrySet())
-                .filteredOn(entry -> entry.getKey() % 11 == 0)
-                .hasSizeGreaterThan(TASK_COUNT / 11 / 4)
-                .allMatch(entry -> entry.getValue() == 0);
-    }
-
-    @Test
-    void aDroppedColumnLeavesEvenThePagesThatOneTenantFills() {
-        var standby = new Standby("standby");
-        runUntil(() -> index().uncovered(tasks()).isEmpty(), standby);
-        TableSchema old = family.table(TASKS);
         mirror.batches.define(List.of(new TableSchema(
                 TASKS,
                 2,
@@ -184,8 +286,9 @@ class SpreadBuildsTest {
                 old.columns().stream().filter(column -> column.id() != BODY).toList(),
                 old.keyColumnIds())));
         mirror.round();
-        runUntil(this::isBuilt, standby);
+        runUntil(() -> labelsByTask().size() == TASK_COUNT / 3, standby);
 
+        assertEachTaskLiesUnderItsTenant(IntStream.range(0, TASK_COUNT).filter(task -> task % 3 == 0));
         assertThat(mirror.pages(
                         index(), IndexRun::parts, List.of(old.column(BODY).orElseThrow())))
                 .isNotEmpty()
@@ -195,17 +298,18 @@ class SpreadBuildsTest {
     @Test
     void aMergeDoesNotPostponeThePurgeOfADeletedParentsTenant() {
         var standby = new Standby("standby");
-        runUntil(() -> index().uncovered(tasks()).isEmpty(), standby);
+        runUntil(this::isCovered, standby);
         write(PROJECTS, Operation.DELETE, IntStream.of(1), _ -> 0);
         letDaysPass(6);
-        runUntil(this::isBuilt, standby);
-        assertThat(labelsByTask()).containsEntry(1L, 1L);
+        IntPredicate stays = task -> task % PROJECT_COUNT % 3 == 1;
+        write(TASKS, Operation.DELETE, IntStream.range(0, TASK_COUNT).filter(stays.negate()), _ -> 0);
+        long left = IntStream.range(0, TASK_COUNT).filter(stays).count();
+        runUntil(() -> labelsByTask().size() == left, standby);
+        assertThat(labelsByTask()).containsEntry(1L, labelOf(1));
 
         letDaysPass(6);
-        int before = published.size();
-        runUntil(() -> published.size() > before, standby);
-        assertThat(index().runs()).hasSize(1);
-        assertThat(labelsByTask()).hasSize(TASK_COUNT).containsEntry(1L, Labels.NONE);
+        runUntil(() -> labelsByTask().getOrDefault(1L, 0L) == Labels.NONE, standby);
+        assertThat(labelsByTask()).hasSize((int) left).containsEntry(1L, Labels.NONE);
     }
 
     @Test
@@ -219,7 +323,7 @@ class SpreadBuildsTest {
                     IntStream.range(0, TASK_COUNT).filter(task -> task % 40 == rest),
                     task -> task % PROJECT_COUNT);
         }
-        runUntil(this::isBuilt, standby);
+        runUntil(this::isCovered, standby);
         IndexRun large = index().runs().firstEntry().getValue();
         long lastFile = tasks().files().lastKey();
         long jobs = standby.jobsDone();
@@ -260,9 +364,13 @@ class SpreadBuildsTest {
     private void runUntil(BooleanSupplier done, Standby... standbys) {
         for (int seconds = 0; !done.getAsBoolean(); seconds++) {
             assertThat(seconds).isLessThan(100);
-            Stream.of(standbys).forEach(Standby::step);
-            tick();
+            second(standbys);
         }
+    }
+
+    private void second(Standby... standbys) {
+        Stream.of(standbys).forEach(Standby::step);
+        tick();
     }
 
     private void tick() {
@@ -271,8 +379,12 @@ class SpreadBuildsTest {
         published.addAll(index().runs().values());
     }
 
-    private boolean isBuilt() {
-        return index().uncovered(tasks()).isEmpty() && index().runs().size() == 1;
+    private boolean isCovered() {
+        return index().uncovered(tasks()).isEmpty();
+    }
+
+    private long labelOf(int project) {
+        return Labels.of(family.value(tenantOf(project)));
     }
 
     private long entriesWritten() {
@@ -301,11 +413,13 @@ class SpreadBuildsTest {
     }
 
     private void assertEachTaskLiesUnderItsTenant(IntStream tasks) {
-        assertThat(labelsByTask()).isEqualTo(tasks.boxed().collect(Collectors.toMap(task -> (long) task, task ->
-                (long) tenantOf(task % PROJECT_COUNT))));
+        assertThat(labelsByTask())
+                .isEqualTo(tasks.boxed()
+                        .collect(Collectors.toMap(task -> (long) task, task -> labelOf(task % PROJECT_COUNT))));
     }
 
     private void assertNoObjectIsLeftOver() {
+        mirror.duties.add(Duty.RUN_INDEX_JOBS);
         IntStream.range(0, 30).forEach(_ -> mirror.round());
         assertThat(mirror.objects.keys()).noneMatch(key -> key.startsWith("jobs/"));
         assertThat(mirror.state()

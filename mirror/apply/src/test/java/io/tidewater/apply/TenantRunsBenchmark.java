@@ -170,7 +170,7 @@ final class TenantRunsBenchmark {
                         && lines.indexes().values().stream()
                                 .allMatch(index -> index.uncovered(lines).isEmpty())
                         && store.list("jobs/", "", 100).stream()
-                                .noneMatch(object -> object.key().endsWith("4")));
+                                .noneMatch(object -> object.key().matches(".*-(job|index|build)5")));
     }
 
     private void await(Predicate<TableState> ofLines) {

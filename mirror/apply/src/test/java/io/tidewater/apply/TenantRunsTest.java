@@ -49,10 +49,12 @@ import org.junit.jupiter.params.provider.EnumSource;
 
 /** Where apply puts each tenant's rows. That runs hold the right rows whatever happens is checked in the simulation. */
 class TenantRunsTest {
-    /** A load has about 2,000 entries, a page up to 390, and a shared one about 40. */
+    /** A load has about 2,000 entries, a page up to 390, and a shared one 3 kB. */
     private static final Limits LIMITS = new Limits(2, 1 << 19, 1_000_000, 200_000, 10_000, 4, 64 << 20, 100, 16, 512);
 
     private static final int PROJECT_COUNT = 2000;
+
+    private static final int NO_PARENT = -2;
 
     private final TestMirror mirror = new TestMirror(LIMITS, Duration.ofMinutes(1), 3);
     private Family family = new Family(Kind.BIGINT);
@@ -95,7 +97,7 @@ class TenantRunsTest {
         assertThat(codes(NOTES, IndexRun::parts, column(ID), Labels.LABEL))
                 .isEqualTo(labels(
                         IntStream.range(0, PROJECT_COUNT),
-                        note -> note * 4 < 3 * PROJECT_COUNT ? tenantOf(note * 4 / 3) : NOBODY));
+                        note -> note * 4 < 3 * PROJECT_COUNT ? tenantOf(note * 4 / 3) : NO_PARENT));
     }
 
     @ParameterizedTest
@@ -108,13 +110,16 @@ class TenantRunsTest {
         long large = Labels.code(family.value(0));
         Set<Long> seen = new HashSet<>();
         List<Long> times = new ArrayList<>();
-        for (RowBlock page : pages(PROJECTS, IndexRun::parts, List.of(column(OWNER), column(MADE_AT)))) {
+        for (RowBlock all : pages(PROJECTS, IndexRun::parts, List.of(column(OWNER), column(MADE_AT)))) {
+            RowBlock page = all.take(IntStream.range(0, all.size())
+                    .filter(row -> !all.column(0).isNull(row))
+                    .toArray());
             Set<Long> tenants = Set.copyOf(Longs.asList(Labels.codes(page.column(0))));
             if (tenants.contains(large)) {
                 assertThat(tenants).hasSize(1);
                 times.addAll(Longs.asList(Labels.codes(page.column(1))));
             } else {
-                assertThat(page.size()).isLessThan(100);
+                assertThat(page.size()).isLessThan(PROJECT_COUNT / 5);
                 assertThat(tenants).allMatch(seen::add);
             }
         }
@@ -132,7 +137,7 @@ class TenantRunsTest {
         write(PROJECTS, Operation.INSERT, IntStream.of(PROJECT_COUNT), _ -> 78);
         mirror.round();
         assertThat(codes(TASKS, IndexRun::links, Labels.LINK, Labels.LABEL))
-                .containsEntry(1L, 1L)
+                .containsEntry(1L, label(1))
                 .containsEntry((long) PROJECT_COUNT, Labels.NONE);
 
         write(
@@ -143,8 +148,8 @@ class TenantRunsTest {
         mirror.round();
         assertThat(index(TASKS).runs()).hasSize(1);
         assertThat(codes(TASKS, IndexRun::links, Labels.LINK, Labels.LABEL))
-                .containsEntry(1L, 77L)
-                .containsEntry((long) PROJECT_COUNT, 78L);
+                .containsEntry(1L, label(77))
+                .containsEntry((long) PROJECT_COUNT, label(78));
     }
 
     @ParameterizedTest
@@ -263,7 +268,7 @@ class TenantRunsTest {
         mirror.round();
         ask(Family.byTenant(TASKS));
         assertThat(codes(TASKS, IndexRun::links, Labels.LINK, Labels.LABEL).values())
-                .containsExactlyInAnyOrder(3L, 199L);
+                .containsExactlyInAnyOrder(label(3), label(199));
     }
 
     @Test
@@ -379,11 +384,15 @@ class TenantRunsTest {
 
     private Map<Long, Long> labels(IntStream ids, IntUnaryOperator tenant) {
         return ids.boxed()
-                .collect(Collectors.toMap(
-                        id -> Labels.code(family.value(id)),
-                        id -> tenant.applyAsInt(id) == NOBODY
-                                ? Labels.NONE
-                                : Labels.code(family.value(tenant.applyAsInt(id)))));
+                .collect(Collectors.toMap(id -> Labels.code(family.value(id)), id -> label(tenant.applyAsInt(id))));
+    }
+
+    private long label(int tenant) {
+        return switch (tenant) {
+            case NO_PARENT -> Labels.NONE;
+            case NOBODY -> Labels.NULL_TENANT;
+            default -> Labels.of(family.value(tenant));
+        };
     }
 
     private Map<Long, Long> codes(int tableId, Function<IndexRun, List<DataFile>> parts, Column key, Column value) {

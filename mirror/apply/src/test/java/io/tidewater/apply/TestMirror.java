@@ -6,6 +6,10 @@ import io.tidewater.apply.work.Limits;
 import io.tidewater.apply.work.Workbench;
 import io.tidewater.log.LogSlot;
 import io.tidewater.table.index.IndexPages;
+import io.tidewater.table.page.Dictionaries;
+import io.tidewater.table.page.Directory;
+import io.tidewater.table.page.PageReader;
+import io.tidewater.table.page.PartSource;
 import io.tidewater.table.parquet.ByteSource;
 import io.tidewater.table.parquet.DataFile;
 import io.tidewater.table.parquet.ParquetReader;
@@ -40,6 +44,8 @@ import java.util.stream.IntStream;
 /** One apply node over a store in memory, stepped on the calling thread. */
 final class TestMirror {
     private static final Set<Duty> INDEXING = EnumSet.range(Duty.BUILD_INDEXES, Duty.RUN_INDEX_JOBS);
+
+    private static final Duration ROLL_CALL = Duration.ofSeconds(2);
 
     final SeededEnvironment clock = new SeededEnvironment(1);
     final MemoryStore objects = new MemoryStore();
@@ -121,15 +127,19 @@ final class TestMirror {
                 // More is due at once.
             }
         }
-        while (duties.containsAll(INDEXING) && hasIndexJobs()) {
+        if (duties.containsAll(INDEXING) && isOnBoard("-roll5")) {
+            clock.sleep(ROLL_CALL);
+            INDEXING.forEach(worker::step);
+        }
+        while (duties.containsAll(INDEXING) && (isOnBoard("-index5") || isOnBoard("-build5"))) {
             INDEXING.forEach(worker::step);
         }
     }
 
-    private boolean hasIndexJobs() {
+    private boolean isOnBoard(String suffix) {
         String epoch = "jobs/%010d/".formatted(state().epoch().value());
         return objects.list(epoch, "", 1000).stream()
-                .anyMatch(object -> object.key().endsWith("-index5"));
+                .anyMatch(object -> object.key().endsWith(suffix));
     }
 
     /** Returns whether more is due within the interval, as it is after a pause that only spreads the writing of runs. */
@@ -141,18 +151,27 @@ final class TestMirror {
     }
 
     List<RowBlock> pages(TableIndex index, Function<IndexRun, List<DataFile>> parts, List<Column> columns) {
-        return pages(
-                index.runs().values().stream().map(parts).flatMap(List::stream).toList(), columns);
+        return index.runs().values().stream()
+                .flatMap(run -> pages(run, parts.apply(run), columns).stream())
+                .toList();
     }
 
-    List<RowBlock> pages(List<DataFile> parts, List<Column> columns) {
-        return parts.stream()
-                .flatMap(part -> {
-                    ByteSource bytes = ByteSource.of(clock, objects, part);
-                    return IndexPages.pages(part, bytes).stream()
-                            .map(page -> page.open(bytes).readAll(columns));
-                })
-                .toList();
+    List<RowBlock> pages(IndexRun run, List<DataFile> parts, List<Column> columns) {
+        var reader = new PageReader();
+        List<RowBlock> pages = new ArrayList<>();
+        for (DataFile part : parts) {
+            var source = PartSource.of(
+                    new Directory(part.object(), IndexPages.directoryOf(part).read(clock, objects)),
+                    run.dictionariesOf(part)
+                            .map(stored -> Dictionaries.decode(stored.object(), stored.read(clock, objects)))
+                            .orElseGet(Dictionaries::new),
+                    ByteSource.of(clock, objects, part));
+            for (int page = 0; page < source.directory().pageCount(); page++) {
+                reader.open(source, page);
+                pages.add(reader.read(columns));
+            }
+        }
+        return pages;
     }
 
     /** The rows that an index with all of the table's columns has live entries for. */
@@ -163,8 +182,8 @@ final class TestMirror {
         int width = table.schema().columns().size();
         List<RowBlock> rows = new ArrayList<>();
         for (IndexRun run : index.runs().values()) {
-            for (RowBlock entries :
-                    pages(run.parts(), IndexPages.entryColumns(table.schema().columns()))) {
+            for (RowBlock entries : pages(
+                    run, run.parts(), IndexPages.entryColumns(table.schema().columns()))) {
                 int[] live = IntStream.range(0, entries.size())
                         .filter(i -> {
                             Mask mask = masks.get(run.fileIds().get((int) ((LongVector) entries.column(width)).get(i)));

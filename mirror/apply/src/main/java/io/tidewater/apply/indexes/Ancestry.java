@@ -2,7 +2,6 @@ package io.tidewater.apply.indexes;
 
 import io.tidewater.apply.work.Workbench;
 import io.tidewater.table.codec.CorruptDataException;
-import io.tidewater.table.parquet.ColumnStats;
 import io.tidewater.table.parquet.MissingFileException;
 import io.tidewater.table.schema.Column;
 import io.tidewater.table.state.Ancestor;
@@ -65,19 +64,27 @@ record Ancestry(List<Step> steps) {
                 : steps.getLast().next.name().equals(other.steps.getLast().next.name());
     }
 
+    /** The most heap that the search takes for each value by which children refer to their parents. */
+    int bytesPerCode() {
+        return steps.stream()
+                .mapToInt(step -> 18 + (step.join.type().isLong() ? 0 : 8) + (steps.size() > 1 ? 8 : 0))
+                .sum();
+    }
+
     /** Whether a table on the way has only some of its rows so far. */
     boolean isBeingCopied() {
         return steps.stream().anyMatch(step -> step.table.copying());
     }
 
     /**
-     * Answers the codes of the children's values with labels.
+     * Finds the labels for what some children refer to.
      *
-     * @param ranges together they hold those values
      * @param near when the children were written
      */
-    void label(Workbench bench, DeleteVectors vectors, CodeMap links, List<ColumnStats> ranges, Lineage near) {
-        var search = new ParentSearch(bench, vectors, steps.getFirst(), links, ranges);
+    CodeMap label(Workbench bench, DeleteVectors vectors, Referred referred, Lineage near, int threads) {
+        Optional<Referred> above = Optional.of(new Referred()).filter(_ -> steps.size() > 1);
+        var search = new ParentSearch(bench, vectors, steps.getFirst(), referred, above, threads);
+        CodeMap links = search.answers();
         try {
             search.run(near);
         } catch (MissingFileException | CorruptDataException e) {
@@ -90,10 +97,8 @@ record Ancestry(List<Step> steps) {
                     steps.getFirst().table.schema().name(),
                     steps.getFirst().join.name());
         }
-        if (steps.size() > 1) {
-            new Ancestry(steps.subList(1, steps.size()))
-                    .label(bench, vectors, search.found(), search.foundRanges(), near);
-            links.follow(search.found());
-        }
+        above.ifPresent(next ->
+                links.follow(new Ancestry(steps.subList(1, steps.size())).label(bench, vectors, next, near, threads)));
+        return links;
     }
 }

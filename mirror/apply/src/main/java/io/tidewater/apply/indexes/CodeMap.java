@@ -1,100 +1,164 @@
 package io.tidewater.apply.indexes;
 
-import io.tidewater.table.codec.Words;
 import io.tidewater.table.state.Labels;
-import java.util.stream.IntStream;
-import java.util.stream.LongStream;
+import io.tidewater.table.vector.ColumnVector;
+import io.tidewater.table.vector.LongVector;
+import java.util.Arrays;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLongArray;
 
-/** The {@link Labels#code codes} that are looked for in a parent table, and what its first row with each has said. */
+/**
+ * The {@link Codes codes} that are looked for in a parent table, and what its first row with each has said: a label, or the code
+ * to look for in the next ancestor. Many threads may answer at once, and afterwards many may label.
+ */
 final class CodeMap {
-    private static final byte FREE = 0;
-    private static final byte OPEN = 1;
-    private static final byte ANSWERED = 2;
+    private final CodeSet codes;
+    private final long[] answers;
 
-    private long[] codes = new long[16];
-    private long[] answers = new long[16];
-    private byte[] states = new byte[16];
-    private int size;
-    private int answered;
+    /** The checks of the parents that have answered. Empty for numbers. */
+    private final long[] checks;
 
-    /** Returns whether the code is new. All are asked before any is answered. */
-    boolean ask(long code) {
-        int slot = slotOf(code);
-        if (states[slot] != FREE) {
-            return false;
-        }
-        codes[slot] = code;
-        states[slot] = OPEN;
-        if (2 * ++size > codes.length) {
-            long[] all = asked().toArray();
-            codes = new long[2 * codes.length];
-            answers = new long[codes.length];
-            states = new byte[codes.length];
-            size = 0;
-            askAll(all);
-        }
-        return true;
-    }
+    /** The checks of the answers. Empty unless those are the codes of byte strings. */
+    private final long[] answerChecks;
 
-    void askAll(long[] more) {
-        for (int i = 0; i < more.length; i++) {
-            if (i == 0 || more[i] != more[i - 1]) {
-                ask(more[i]);
-            }
-        }
-    }
+    private final AtomicLongArray answered;
+    private final AtomicLongArray used;
+    private final AtomicInteger open;
 
-    /** Returns whether the code was waiting for that. */
-    boolean answer(long code, long answer) {
-        int slot = slotOf(code);
-        if (states[slot] != OPEN) {
-            return false;
-        }
-        states[slot] = ANSWERED;
-        answers[slot] = answer;
-        answered++;
-        return true;
-    }
+    /** The places at which a child had the code of a parent, and another value. */
+    private final Set<Integer> mistaken = ConcurrentHashMap.newKeySet();
 
-    boolean isOpen(long code) {
-        return states[slotOf(code)] == OPEN;
+    CodeMap(CodeSet codes, boolean ofStrings, boolean answersWithStrings) {
+        this.codes = codes;
+        answers = new long[codes.size()];
+        Arrays.fill(answers, Labels.NONE);
+        checks = new long[ofStrings ? codes.size() : 0];
+        answerChecks = new long[answersWithStrings ? codes.size() : 0];
+        answered = new AtomicLongArray(Math.ceilDiv(codes.size(), Long.SIZE));
+        used = new AtomicLongArray(answered.length());
+        open = new AtomicInteger(codes.size());
     }
 
     /** How many have no answer. */
     int open() {
-        return size - answered;
+        return open.get();
     }
 
-    /** {@link Labels#NONE} for those that have none. */
-    long[] answersTo(long[] asked) {
-        long[] given = new long[asked.length];
-        for (int i = 0; i < asked.length; i++) {
-            given[i] = i > 0 && asked[i] == asked[i - 1] ? given[i - 1] : answerTo(asked[i]);
+    long retainedBytes() {
+        return (long) Long.BYTES * (2L * answers.length + checks.length + answerChecks.length) + 2L * answers.length;
+    }
+
+    /** Whether one from the least to the most has no answer. */
+    boolean isAnyOpen(long least, long most) {
+        int place = codes.lowerBound(least);
+        while (place < codes.size() && codes.get(place) <= most) {
+            long openFromHere = ~answered.get(place / Long.SIZE) >>> place;
+            if ((openFromHere & 1) != 0) {
+                return true;
+            }
+            place += Math.min(Long.numberOfTrailingZeros(openFromHere), Long.SIZE - place % Long.SIZE);
         }
-        return given;
+        return false;
     }
 
-    private long answerTo(long code) {
-        int slot = slotOf(code);
-        return states[slot] == ANSWERED ? answers[slot] : Labels.NONE;
+    /**
+     * Returns those of the rows that were the first with a wanted code.
+     *
+     * @param nexts the parents' tenants, or else what refers to their own parents
+     */
+    int[] answer(Codes joins, Codes nexts, int[] rows, boolean areTenants) {
+        int[] firsts = new int[rows.length];
+        int count = 0;
+        for (int row : rows) {
+            boolean isNull = nexts.values().isNull(row);
+            int place = joins.values().isNull(row) || (isNull && !areTenants) ? -1 : codes.placeOf(joins.code(row));
+            if (place >= 0 && set(answered, place)) {
+                answers[place] =
+                        !areTenants ? nexts.code(row) : isNull ? Labels.NULL_TENANT : Labels.ofCode(nexts.code(row));
+                if (checks.length > 0) {
+                    checks[place] = joins.check(row);
+                }
+                if (answerChecks.length > 0) {
+                    answerChecks[place] = nexts.check(row);
+                }
+                firsts[count++] = row;
+            }
+        }
+        open.addAndGet(-count);
+        return Arrays.copyOf(firsts, count);
     }
 
-    /** Replaces each answer by the other's answer to it. */
+    /** Replaces each answer by the next ancestor's answer to it. */
     void follow(CodeMap next) {
-        answers = next.answersTo(answers);
-    }
-
-    LongStream asked() {
-        return IntStream.range(0, codes.length)
-                .filter(slot -> states[slot] != FREE)
-                .mapToLong(slot -> codes[slot]);
-    }
-
-    private int slotOf(long code) {
-        int slot = (int) Words.mix(code) & (codes.length - 1);
-        while (states[slot] != FREE && codes[slot] != code) {
-            slot = (slot + 1) & (codes.length - 1);
+        for (int place = 0; place < answers.length; place++) {
+            if (isSet(answered, place)) {
+                int above = next.codes.placeOf(answers[place]);
+                answers[place] = answerChecks.length > 0 && answerChecks[place] != next.checks[above]
+                        ? Labels.NONE
+                        : next.answers[above];
+            }
         }
-        return slot;
+    }
+
+    /** The label of each child. All their codes must have been asked for. */
+    long[] labels(ColumnVector referring) {
+        var children = new Codes(referring);
+        long[] labels = new long[referring.size()];
+        for (int row = 0; row < labels.length; row++) {
+            labels[row] = row > 0 && children.same(row, row - 1) ? labels[row - 1] : label(children, row);
+        }
+        return labels;
+    }
+
+    private long label(Codes children, int row) {
+        int place = codes.placeOf(children.code(row));
+        if (checks.length > 0 && answers[place] != Labels.NONE && checks[place] != children.check(row)) {
+            mistaken.add(place);
+            return Labels.NONE;
+        }
+        set(used, place);
+        return answers[place];
+    }
+
+    int size() {
+        return codes.size();
+    }
+
+    /** Appends the links for the labels that it has given to some neighbouring codes. */
+    void addLinks(int from, int to, EntryBuffer into) {
+        var links = new LongVector.Builder(to - from);
+        var labels = new LongVector.Builder(to - from);
+        boolean anyMistaken = !mistaken.isEmpty();
+        for (int place = from; place < to; place++) {
+            if (anyMistaken && mistaken.contains(place)) {
+                links.add(codes.get(place));
+                labels.add(Labels.NONE);
+            }
+            if (isSet(used, place)) {
+                links.add(codes.get(place));
+                labels.add(answers[place]);
+            }
+        }
+        into.column(0).append(links.build(), 0, links.size());
+        into.column(1).append(labels.build(), 0, labels.size());
+    }
+
+    private static boolean isSet(AtomicLongArray bits, int place) {
+        return (bits.get(place / Long.SIZE) >>> place & 1) != 0;
+    }
+
+    /** Returns whether it was clear. */
+    private static boolean set(AtomicLongArray bits, int place) {
+        while (true) {
+            long word = bits.get(place / Long.SIZE);
+            if ((word >>> place & 1) != 0) {
+                return false;
+            }
+            if (bits.compareAndSet(place / Long.SIZE, word, word | 1L << place)) {
+                return true;
+            }
+        }
     }
 }

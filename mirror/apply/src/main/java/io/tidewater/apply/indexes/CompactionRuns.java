@@ -3,7 +3,6 @@ package io.tidewater.apply.indexes;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
-import io.tidewater.apply.work.Limits;
 import io.tidewater.apply.work.Workbench;
 import io.tidewater.table.codec.ByteInput;
 import io.tidewater.table.codec.ByteOutput;
@@ -42,7 +41,6 @@ public record CompactionRuns(int tableId, List<DataFile> files, List<OfIndex> ru
             Lineage lineage,
             Supplier<String> names) {
         return write(
-                bench.limits(),
                 state,
                 tableId,
                 files,
@@ -52,8 +50,8 @@ public record CompactionRuns(int tableId, List<DataFile> files, List<OfIndex> ru
                         .run());
     }
 
+    /** @param sort gives a run for some first of the files, or none if the index leaves any out */
     static CompactionRuns write(
-            Limits limits,
             MirrorState state,
             int tableId,
             List<DataFile> files,
@@ -65,11 +63,13 @@ public record CompactionRuns(int tableId, List<DataFile> files, List<OfIndex> ru
         Stream.ofNullable(state.tables().get(tableId))
                 .flatMap(PlacedIndex::all)
                 .filter(index -> index.isBuildable(state))
-                .forEach(index -> index.loads(limits)
-                        .group(numbered)
-                        .forEach(some -> sort.apply(index.definition(), some)
-                                .ifPresent(run ->
-                                        runs.add(new OfIndex(index.index().id(), run)))));
+                .forEach(index -> {
+                    for (List<TargetFile> rest = numbered; !rest.isEmpty(); ) {
+                        Optional<IndexRun> run = sort.apply(index.definition(), rest);
+                        run.ifPresent(it -> runs.add(new OfIndex(index.index().id(), it)));
+                        rest = rest.subList(run.map(it -> it.fileIds().size()).orElse(rest.size()), rest.size());
+                    }
+                });
         return new CompactionRuns(tableId, files, runs);
     }
 
@@ -88,11 +88,8 @@ public record CompactionRuns(int tableId, List<DataFile> files, List<OfIndex> ru
                 .map(it -> new Change.IndexRunAdded(
                         tableId,
                         it.indexId,
-                        new IndexRun(
-                                Lists.transform(it.run.fileIds(), place -> requireNonNull(ids.get(place))),
-                                it.run.parts(),
-                                it.run.links(),
-                                it.run.labelled())));
+                        it.run.withFileIds(
+                                Lists.transform(it.run.fileIds(), place -> requireNonNull(ids.get(place))))));
     }
 
     public byte[] encode() {

@@ -1,5 +1,8 @@
 package io.tidewater.apply.indexes;
 
+import io.tidewater.apply.jobs.JobKind;
+import io.tidewater.apply.jobs.JobRunner;
+import io.tidewater.apply.work.Limits;
 import io.tidewater.apply.work.Pace;
 import io.tidewater.apply.work.Turn;
 import io.tidewater.apply.work.Workbench;
@@ -9,14 +12,22 @@ import io.tidewater.table.parquet.MissingFileException;
 import io.tidewater.table.state.DeleteVectors;
 import io.tidewater.table.state.Lineage;
 import io.tidewater.table.state.MirrorState;
+import io.tidewater.table.state.TargetFile;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
 /** The memory and threads for one large piece of work on an index at a time. The committer uses one lane, and a standby two. */
 public final class IndexLane {
     private static final Duration POLL = Duration.ofMillis(50);
     private static final Duration LONGEST_LAG = Duration.ofSeconds(5);
+
+    /** Ends a job that is no longer wanted. */
+    private static final class Abandoned extends RuntimeException {
+        private static final long serialVersionUID = 1;
+    }
 
     private final Workbench bench;
     private final DeleteVectors vectors;
@@ -36,26 +47,61 @@ public final class IndexLane {
     }
 
     /** Does a job that {@link LargeBuilds} has posted. */
-    public byte[] run(byte[] description, Supplier<String> names) {
-        IndexTask task = IndexTask.decode(description);
+    public byte[] run(JobRunner.Claimed job, boolean onCommitter) {
+        IndexTask task = IndexTask.decode(job.description());
         Pace lag = new Pace(bench.environment(), LONGEST_LAG).restart();
         while (state.get().version().value() < task.version() && !lag.isDue()) {
             bench.environment().sleep(POLL);
         }
+        Limits limits = bench.limits();
+        boolean isShare = job.kind() == JobKind.BUILD;
+        var means = new RunSorter.Means(threads, isShare ? limits.heldBytes(onCommitter) : limits.loadBytes(), isShare);
         try {
-            return turn.take(() -> task.run(
-                            bench, vectors, state.get(), names, bench.limits().loadBytes(), threads))
+            return turn.take(() -> {
+                        MirrorState now = state.get();
+                        return (isShare ? task.within(limits.shareBytes(onCommitter), now) : task)
+                                .run(
+                                        bench,
+                                        vectors,
+                                        now,
+                                        job.names(),
+                                        means,
+                                        watch(task, now.version().value(), job.isWanted()));
+                    })
                     .encode();
+        } catch (Abandoned _) {
+            return new IndexTask.Obsolete().encode();
         } catch (MissingFileException | CorruptDataException e) {
             bench.report(e);
             return IndexTask.Unreadable.by(e).encode();
         }
     }
 
-    /** Indexes the files of a large compaction. That may outlast the parents' files, so each load takes the newest state. */
+    private IndexSource.Watch watch(IndexTask task, long begun, BooleanSupplier isWanted) {
+        return new IndexSource.Watch() {
+            @Override
+            public Optional<TargetFile> current(TargetFile file) {
+                return Optional.ofNullable(index().table().files().get(file.id()));
+            }
+
+            @Override
+            public void checkWanted() {
+                var _ = index();
+            }
+
+            // A node that has just lost the lead may know less than it did.
+            private PlacedIndex index() {
+                MirrorState now = state.get();
+                return PlacedIndex.find(now, task.tableId(), task.indexId())
+                        .filter(_ -> isWanted.getAsBoolean() && now.version().value() >= begun)
+                        .orElseThrow(Abandoned::new);
+            }
+        };
+    }
+
+    /** Indexes the files of a large compaction. That may outlast the parents' files, so each run takes the newest state. */
     public CompactionRuns cover(int tableId, List<DataFile> files, Lineage lineage, Supplier<String> names) {
         return CompactionRuns.write(
-                bench.limits(),
                 state.get(),
                 tableId,
                 files,
@@ -65,7 +111,11 @@ public final class IndexLane {
                     return PlacedIndex.find(now, tableId, index.id())
                             .filter(current -> current.fits(now))
                             .flatMap(_ -> new IndexRunWriter(bench, names, vectors, now, tableId, index)
-                                    .sort(some, bench.limits().loadBytes(), threads)
+                                    .sort(
+                                            some,
+                                            new RunSorter.Means(
+                                                    threads, bench.limits().loadBytes(), true),
+                                            IndexSource.Watch.NONE)
                                     .run());
                 }));
     }

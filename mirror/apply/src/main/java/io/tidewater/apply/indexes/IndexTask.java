@@ -1,5 +1,6 @@
 package io.tidewater.apply.indexes;
 
+import io.tidewater.apply.work.Tiers;
 import io.tidewater.apply.work.Workbench;
 import io.tidewater.table.codec.ByteInput;
 import io.tidewater.table.codec.ByteOutput;
@@ -13,10 +14,10 @@ import java.util.Optional;
 import java.util.function.Supplier;
 
 /**
- * Work on an index that one node does in a few seconds: it sorts some files into a run, or merges a range of some runs. The node
+ * Work on an index that one node does: it sorts some files into a run, or merges a range of some runs. The node
  * takes the files' deletes and the parents from its own state, since any from this version on gives a right run.
  *
- * @param fileIds those of the run that it writes, or writes a range of
+ * @param fileIds those of the run that it writes, or writes a range of. A share of a build may get a run for only some.
  * @param merged none if it sorts. They have only the parts and links that this task reads.
  */
 record IndexTask(long version, int tableId, long indexId, List<Long> fileIds, List<IndexRun> merged, ValueRange range) {
@@ -84,8 +85,8 @@ record IndexTask(long version, int tableId, long indexId, List<Long> fileIds, Li
             DeleteVectors vectors,
             MirrorState state,
             Supplier<String> names,
-            long loadBytes,
-            int threads) {
+            RunSorter.Means means,
+            IndexSource.Watch watch) {
         PlacedIndex index = indexIn(state).orElse(null);
         if (index == null) {
             return new Obsolete();
@@ -93,10 +94,27 @@ record IndexTask(long version, int tableId, long indexId, List<Long> fileIds, Li
         List<TargetFile> files = index.filesAmong(fileIds);
         var writer = new IndexRunWriter(bench, names, vectors, state, tableId, index.definition());
         if (!merged.isEmpty()) {
-            return new Written(writer.merge(merged, fileIds, files, range, threads));
+            return new Written(writer.merge(merged, fileIds, files, range, means.threads()));
         }
-        IndexRunWriter.Outcome outcome = writer.sort(files, loadBytes, threads);
+        IndexRunWriter.Outcome outcome = writer.sort(files, means, watch);
         return outcome.run().<Result>map(Written::new).orElseGet(() -> new Refused(outcome.refused()));
+    }
+
+    /** For only the newest of its files that take so many stored bytes, unless all take little more. */
+    IndexTask within(long storedBytes, MirrorState state) {
+        List<TargetFile> files =
+                indexIn(state).map(index -> index.filesAmong(fileIds)).orElse(List.of());
+        if (OnePassBuild.storedBytes(files) <= storedBytes + storedBytes / 4) {
+            return this;
+        }
+        List<Long> newest =
+                Tiers.within(storedBytes, OnePassBuild.newestFirst(files), OnePassBuild::storedBytes)
+                        .getFirst()
+                        .stream()
+                        .map(TargetFile::id)
+                        .sorted()
+                        .toList();
+        return new IndexTask(version, tableId, indexId, newest, merged, range);
     }
 
     byte[] encode() {

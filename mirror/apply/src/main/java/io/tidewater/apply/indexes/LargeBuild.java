@@ -6,6 +6,7 @@ import io.tidewater.apply.commit.Staging;
 import io.tidewater.apply.indexes.RunPlanner.Job;
 import io.tidewater.apply.work.Workbench;
 import io.tidewater.table.codec.CorruptDataException;
+import io.tidewater.table.page.Dictionaries;
 import io.tidewater.table.parquet.DataFile;
 import io.tidewater.table.parquet.MissingFileException;
 import io.tidewater.table.schema.Column;
@@ -24,8 +25,8 @@ import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /**
- * One run that is being written as {@link IndexTask tasks}. If it is made from files, each load of those is sorted by one task.
- * The runs that this gives, or else those that it replaces, are then merged by one task for each range of values.
+ * One run that is being written as {@link IndexTask tasks}: one that sorts a load or two of files, or one for each range of the values
+ * that are merged.
  */
 final class LargeBuild implements AutoCloseable {
     /** The pages of so many parts show where to cut a merge. */
@@ -53,19 +54,12 @@ final class LargeBuild implements AutoCloseable {
         return result;
     }
 
-    /** Plans the next tasks, if all so far are done. It may be called again after an exception. */
-    void advance(MirrorState state) {
-        if (result.isPresent() || written.size() < tasks.size()) {
+    /** Plans the tasks, unless it has. It may be called again after an exception. */
+    void plan(MirrorState state) {
+        if (!tasks.isEmpty()) {
             return;
         }
-        List<IndexTask> next = tasks.isEmpty() && job.readsFiles()
-                ? job.index().loads(bench.limits()).group(job.files()).stream()
-                        .map(files -> job.sorting(state, files))
-                        .toList()
-                : merging(state, tasks.isEmpty() ? job.replaced() : List.copyOf(written.values()));
-        tasks.clear();
-        written.clear();
-        tasks.addAll(next);
+        tasks.addAll(job.readsFiles() ? List.of(job.sorting(state, job.files())) : merging(state, job.replaced()));
         IntStream.range(0, tasks.size())
                 .boxed()
                 .sorted(Comparator.comparingLong(this::storedBytes).reversed())
@@ -103,14 +97,8 @@ final class LargeBuild implements AutoCloseable {
     void add(int number, IndexRun run, Staging staging) {
         stagings.add(staging);
         written.put(number, run);
-        if (written.size() == tasks.size()
-                && (tasks.size() == 1 || !tasks.getFirst().merged().isEmpty())) {
-            List<IndexRun> ranges = List.copyOf(written.values());
-            end(new IndexTask.Written(new IndexRun(
-                    run.fileIds(),
-                    ranges.stream().flatMap(range -> range.parts().stream()).toList(),
-                    ranges.stream().flatMap(range -> range.links().stream()).toList(),
-                    IndexRun.Labelled.earliest(ranges))));
+        if (written.size() == tasks.size()) {
+            end(new IndexTask.Written(IndexRun.joining(List.copyOf(written.values()))));
         }
     }
 
@@ -133,35 +121,31 @@ final class LargeBuild implements AutoCloseable {
         ValueOrder order = ValueOrder.of(sorted.type());
         List<IndexTask> merges = new ArrayList<>();
         for (ValueRange range : ValueRange.ALL.cut(samplePages(runs, sorted), order, count)) {
-            Predicate<DataFile> isRead = part -> range.overlaps(BoundedFile.of(part, sorted), order);
+            Predicate<DataFile> isRead = part -> range.overlaps(Bounds.of(part, sorted), order);
             merges.add(job.merging(
                     state,
                     runs.stream()
-                            .map(run -> new IndexRun(
-                                    run.fileIds(),
-                                    run.parts().stream().filter(isRead).toList(),
-                                    List.of()))
+                            .map(run ->
+                                    run.with(run.parts().stream().filter(isRead).toList(), List.of()))
                             .toList(),
                     range));
         }
         if (job.index().definition().isChild()) {
             merges.add(job.merging(
                     state,
-                    runs.stream()
-                            .map(run -> new IndexRun(run.fileIds(), List.of(), run.links(), run.labelled()))
-                            .toList(),
+                    runs.stream().map(run -> run.with(List.of(), run.links())).toList(),
                     ValueRange.ALL));
         }
         return merges;
     }
 
     /** A part that cannot be read is left for its task to report. */
-    private List<BoundedFile> samplePages(List<IndexRun> runs, Column sorted) {
-        List<BoundedFile> parts = runs.stream()
+    private List<Bounds> samplePages(List<IndexRun> runs, Column sorted) {
+        List<DataFile> parts = runs.stream()
                 .flatMap(run -> run.parts().stream())
-                .map(part -> BoundedFile.of(part, sorted))
-                .filter(part -> part.min() != null)
-                .sorted(Comparator.comparing(part -> requireNonNull(part.min()), ValueOrder.of(sorted.type())))
+                .filter(part -> part.stats(sorted).min() != null)
+                .sorted(Comparator.comparing(
+                        part -> requireNonNull(part.stats(sorted).min()), ValueOrder.of(sorted.type())))
                 .toList();
         int count = Math.min(parts.size(), SAMPLED_PARTS);
         return bench
@@ -171,11 +155,11 @@ final class LargeBuild implements AutoCloseable {
                                 .toList(),
                         part -> {
                             try {
-                                return BoundedPage.allOf(bench, part.file(), sorted).stream()
-                                        .map(BoundedPage::bounds)
+                                return RunPage.Stored.open(bench, part, new Dictionaries()).pages(sorted).stream()
+                                        .map(RunPage::bounds)
                                         .toList();
                             } catch (MissingFileException | CorruptDataException _) {
-                                return List.of(part);
+                                return List.of(Bounds.of(part, sorted));
                             }
                         })
                 .stream()

@@ -1,5 +1,7 @@
 package io.tidewater.apply.indexes;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tidewater.apply.commit.Committer;
 import io.tidewater.apply.indexes.RunPlanner.Job;
 import io.tidewater.apply.jobs.JobKind;
@@ -9,7 +11,9 @@ import io.tidewater.table.state.IndexRun;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -28,7 +32,7 @@ public final class LargeBuilds {
     /** One listing shows all their objects. */
     private static final int MOST_POSTED = 128;
 
-    private static final Comparator<Job> BY_URGENCY = Comparator.comparing(Job::urgency)
+    static final Comparator<Job> BY_URGENCY = Comparator.comparing(Job::urgency)
             .thenComparingLong(job -> job.urgency() == RunPlanner.Urgency.HISTORY
                     ? job.index().table().files().size()
                     : job.bytes());
@@ -40,17 +44,23 @@ public final class LargeBuilds {
     private final RunJobs jobs;
     private final PostedJobs<Task> posted;
     private final List<LargeBuild> builds = new ArrayList<>();
+    private final OnePassBuilds inOnePass;
 
     public LargeBuilds(Workbench bench, Committer committer, RunJobs jobs) {
         this.bench = bench;
         this.committer = committer;
         this.jobs = jobs;
         posted = new PostedJobs<>(bench, committer, JobKind.INDEX);
+        inOnePass = new OnePassBuilds(bench, committer, jobs);
     }
 
     /** Any thread may ask. */
     public boolean hasPostedJobs() {
-        return !posted.isEmpty();
+        return !posted.isEmpty() || inOnePass.hasPostedJobs();
+    }
+
+    public boolean isIdle() {
+        return posted.isEmpty() && inOnePass.isIdle();
     }
 
     public void step() {
@@ -60,6 +70,7 @@ public final class LargeBuilds {
         int left = posted.jobs().size();
         int working = posted.claimed() + before - left;
         post(Math.min(MOST_POSTED, posted.claimed() + working + LEAST_WAITING) - left);
+        inOnePass.step();
     }
 
     private void receive(PostedJobs.Ended<Task> ended) {
@@ -107,12 +118,18 @@ public final class LargeBuilds {
     }
 
     private void post(int room) {
+        for (Job job : jobs.claim(planners -> mostUrgent(planners, room))) {
+            if (job.isInOnePass(bench.limits())) {
+                inOnePass.add(job);
+            } else {
+                builds.add(new LargeBuild(bench, job));
+            }
+        }
         if (room <= 0) {
             return;
         }
-        jobs.claim(planners -> mostUrgent(planners, room)).forEach(job -> builds.add(new LargeBuild(bench, job)));
         builds.sort(Comparator.comparing(LargeBuild::job, BY_URGENCY));
-        builds.forEach(build -> build.advance(committer.state()));
+        builds.forEach(build -> build.plan(committer.state()));
         List<PostedJobs.Posting<Task>> postings = new ArrayList<>();
         for (LargeBuild build : builds) {
             while (postings.size() < room && build.waitingTasks() > 0) {
@@ -124,13 +141,15 @@ public final class LargeBuilds {
         posted.post(postings);
     }
 
-    /** The new jobs that would get some of the room. */
+    /** The new jobs that would get some of the room, and those that need none. */
     private Stream<Job> mostUrgent(Stream<RunPlanner> planners, int room) {
-        List<Job> due = planners.flatMap(planner -> Stream.concat(planner.covers().stream(), planner.merges().stream()))
+        Map<Boolean, List<Job>> byKind = planners.flatMap(
+                        planner -> Stream.concat(planner.covers().stream(), planner.merges().stream()))
                 .filter(job -> !job.isSmall(bench.limits()))
                 .sorted(BY_URGENCY)
-                .toList();
-        return IntStream.range(0, due.size())
+                .collect(Collectors.partitioningBy(job -> job.isInOnePass(bench.limits())));
+        List<Job> due = requireNonNull(byKind.get(false));
+        Stream<Job> fitting = IntStream.range(0, due.size())
                 .takeWhile(at -> at
                                 + builds.stream()
                                         .filter(build -> BY_URGENCY.compare(build.job(), due.get(at)) <= 0)
@@ -138,5 +157,6 @@ public final class LargeBuilds {
                                         .sum()
                         < room)
                 .mapToObj(due::get);
+        return Stream.concat(fitting, requireNonNull(byKind.get(true)).stream());
     }
 }

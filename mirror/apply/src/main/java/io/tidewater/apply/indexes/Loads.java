@@ -14,7 +14,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.ToIntFunction;
 
-/** Cuts the files that an index is to cover into loads: as many entries as are sorted in memory at once. */
+/** Measures the files that an index is to cover. A load is as many as one node sorts in a few seconds. */
 final class Loads {
     /** One of some equal shares of a file's row groups. */
     record Share(int place, TargetFile file, int index, int count, long bytes) {
@@ -26,8 +26,8 @@ final class Loads {
     /** An entry's file, row and label, and what sorting it takes. */
     private static final int BYTES_PER_ENTRY = 64;
 
-    /** An open file takes memory too. */
-    private static final int MOST_FILES = 256;
+    /** A thread opens so many small files at once. */
+    private static final int MOST_FILES = 64;
 
     private final Limits limits;
     private final long rowBytes;
@@ -64,30 +64,31 @@ final class Loads {
     }
 
     /**
-     * Each load consists of shares that one thread reads.
+     * Groups of shares, each of which one thread reads at a time.
      *
      * @param countGroups is asked only about files whose row groups may have ended early
      */
-    List<List<Share>> cut(List<TargetFile> files, long loadBytes, ToIntFunction<TargetFile> countGroups) {
+    List<List<Share>> cut(List<TargetFile> files, int threads, ToIntFunction<TargetFile> countGroups) {
         List<Share> shares = new ArrayList<>();
-        long allLive = 0;
+        // Each thread gets some, unless that would leave them tiny.
+        long most = Math.clamp(
+                files.stream().mapToLong(this::bytes).sum() / threads + 1,
+                limits.sortedBytes() / 4,
+                limits.sortedBytes());
         for (int place = 0; place < files.size(); place++) {
             TargetFile file = files.get(place);
             int groups = file.file().groupBytes() < ParquetWriter.ROW_GROUP_STRING_BYTES
                     ? fullGroups(file.file())
                     : countGroups.applyAsInt(file);
             long live = bytes(file, groups);
-            allLive += live;
             // The live rows may all lie in one share.
-            long bytes = live <= limits.sortedBytes() ? live : wholeBytes(file.file(), groups);
-            int count = Math.clamp(Math.ceilDiv(bytes, limits.sortedBytes()), 1, groups);
+            long bytes = live <= most ? live : wholeBytes(file.file(), groups);
+            int count = Math.clamp(Math.ceilDiv(bytes, most), 1, groups);
             for (int index = 0; index < count; index++) {
                 shares.add(new Share(place, file, index, count, bytes / count));
             }
         }
-        return allLive <= loadBytes && !files.isEmpty() && files.size() <= MOST_FILES
-                ? List.of(shares)
-                : Tiers.within(loadBytes, shares, share -> Math.max(share.bytes, loadBytes / MOST_FILES));
+        return Tiers.within(most, shares, share -> Math.max(share.bytes, most / MOST_FILES));
     }
 
     private long bytes(TargetFile file, int groups) {

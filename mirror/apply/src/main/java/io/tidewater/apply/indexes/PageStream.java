@@ -1,93 +1,75 @@
 package io.tidewater.apply.indexes;
 
-import com.google.common.collect.AbstractIterator;
-import io.tidewater.apply.work.Inputs;
+import static java.util.Objects.requireNonNull;
+
 import io.tidewater.apply.work.Workbench;
-import io.tidewater.table.index.IndexPage;
+import io.tidewater.table.page.Dictionaries;
+import io.tidewater.table.page.Directory;
+import io.tidewater.table.page.PageReader;
+import io.tidewater.table.page.PartSource;
 import io.tidewater.table.parquet.ByteRange;
 import io.tidewater.table.parquet.ByteSource;
-import io.tidewater.table.parquet.DataFile;
-import io.tidewater.table.parquet.ParquetReader;
-import java.util.ArrayList;
-import java.util.Collections;
-import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
-/** Some pages of a run, in order. It fetches neighbours together, one window ahead of its reader. */
-final class PageStream extends AbstractIterator<PageStream.Page> {
-    record Page(BoundedFile bounds, IndexPage stored, ByteSource part) {
-        ParquetReader open() {
-            return stored.open(part);
-        }
-    }
-
+/** Some pages of a run, in order. It fetches stored neighbours together, one window ahead of its reader. */
+final class PageStream {
     private final Workbench bench;
-    private final Iterator<List<BoundedPage>> windows;
-    private Iterator<Page> current;
-    private CompletableFuture<Iterator<Page>> ahead;
+    private final List<RunPage> pages;
+    private final long windowBytes;
+    private int next;
+    private int fetchedUntil;
+    private int askedUntil;
+    private @Nullable PartSource current;
+    private CompletableFuture<PartSource> ahead = new CompletableFuture<>();
 
-    /** It waits for the first window. */
-    PageStream(Workbench bench, List<BoundedPage> pages, long windowBytes) {
+    /** It asks for the first window, and does not wait. */
+    PageStream(Workbench bench, List<RunPage> pages, long windowBytes) {
         this.bench = bench;
-        windows = windows(pages, windowBytes).iterator();
-        current = fetchNext();
-        ahead = CompletableFuture.supplyAsync(
-                this::fetchNext, bench.environment().io());
+        this.pages = pages;
+        this.windowBytes = windowBytes;
+        askAhead();
     }
 
-    /** Fetches pages of any runs all at once. */
-    static List<Page> fetchAll(Workbench bench, List<BoundedPage> pages, long windowBytes) {
-        return bench.request(windows(pages, windowBytes), window -> fetch(bench, window)).stream()
-                .flatMap(List::stream)
-                .toList();
+    boolean hasNext() {
+        return next < pages.size();
     }
 
-    private static List<List<BoundedPage>> windows(List<BoundedPage> pages, long windowBytes) {
-        List<List<BoundedPage>> cut = new ArrayList<>();
-        for (BoundedPage page : pages) {
-            if (cut.isEmpty() || !joins(cut.getLast(), page, windowBytes)) {
-                cut.add(new ArrayList<>());
-            }
-            cut.getLast().add(page);
-        }
-        return cut;
+    RunPage peek() {
+        return pages.get(next);
     }
 
-    private static boolean joins(List<BoundedPage> window, BoundedPage page, long windowBytes) {
-        ByteRange last = window.getLast().stored().span();
-        ByteRange span = page.stored().span();
-        int gap = span.from() - last.to();
-        return Inputs.extent(page.part()).equals(Inputs.extent(window.getFirst().part()))
-                && (span.equals(last)
-                        || (gap >= 0
-                                && gap <= ByteRange.CHEAP_GAP_BYTES
-                                && span.to() - window.getFirst().stored().span().from() <= windowBytes));
-    }
-
-    @Override
-    protected @Nullable Page computeNext() {
-        if (!current.hasNext()) {
+    void openNext(PageReader reader) {
+        if (next == fetchedUntil) {
             current = bench.join(ahead);
-            ahead = CompletableFuture.supplyAsync(
-                    this::fetchNext, bench.environment().io());
+            fetchedUntil = askedUntil;
+            askAhead();
         }
-        return current.hasNext() ? current.next() : endOfData();
+        reader.open(requireNonNull(current), pages.get(next++).number());
     }
 
-    /** Only one runs at a time, so it has the windows to itself. */
-    private Iterator<Page> fetchNext() {
-        return windows.hasNext() ? fetch(bench, windows.next()).iterator() : Collections.emptyIterator();
+    private void askAhead() {
+        if (askedUntil == pages.size()) {
+            return;
+        }
+        RunPage first = pages.get(askedUntil++);
+        while (askedUntil < pages.size() && joins(first, pages.get(askedUntil - 1), pages.get(askedUntil))) {
+            askedUntil++;
+        }
+        int length = pages.get(askedUntil - 1).to() - first.from();
+        ahead = switch (first.part()) {
+            case RunPage.Held(PartSource source) -> CompletableFuture.completedFuture(source);
+            case RunPage.Stored(Directory directory, Dictionaries dictionaries, ByteSource bytes) ->
+                CompletableFuture.supplyAsync(
+                        () -> PartSource.of(directory, dictionaries, bytes.read(first.from(), length), -first.from()),
+                        bench.environment().io());
+        };
     }
 
-    private static List<Page> fetch(Workbench bench, List<BoundedPage> pages) {
-        DataFile part = pages.getFirst().part();
-        int from = pages.getFirst().stored().span().from();
-        ByteSource bytes = ByteSource.of(bench.environment(), bench.store(), part)
-                .fetched(from, pages.getLast().stored().span().to() - from);
-        return pages.stream()
-                .map(page -> new Page(page.bounds(), page.stored(), bytes))
-                .toList();
+    private boolean joins(RunPage first, RunPage last, RunPage page) {
+        return page.part().directory().equals(first.part().directory())
+                && page.from() - last.to() <= ByteRange.CHEAP_GAP_BYTES
+                && page.to() - first.from() <= windowBytes;
     }
 }

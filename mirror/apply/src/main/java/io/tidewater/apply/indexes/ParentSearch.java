@@ -6,19 +6,19 @@ import io.tidewater.table.parquet.ColumnStats;
 import io.tidewater.table.parquet.ParquetWriter;
 import io.tidewater.table.parquet.RowGroup;
 import io.tidewater.table.schema.Value;
-import io.tidewater.table.schema.ValueOrder;
 import io.tidewater.table.state.DeleteVectors;
-import io.tidewater.table.state.Labels;
 import io.tidewater.table.state.Lineage;
 import io.tidewater.table.state.TargetFile;
 import io.tidewater.table.vector.RowBlock;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -38,35 +38,41 @@ final class ParentSearch {
     private static final int FAR_GROUPS_PER_CODE = 32;
     private static final int FILES_AT_ONCE = 8;
 
+    /** So many codes are worth reading one more near file at once, although the others may answer them all. */
+    private static final int CODES_PER_NEAR_FILE = 1 << 17;
+
     private final Workbench bench;
     private final DeleteVectors vectors;
     private final Ancestry.Step step;
     private final CodeMap wanted;
-    private final List<ColumnStats> ranges;
-    private final CodeMap found = new CodeMap();
-    private final List<ColumnStats> foundRanges = new ArrayList<>();
-    /** Ascending, if codes are the values themselves. Some may have been answered since. */
-    private long[] open;
+    private final Predicate<ColumnStats> mayBeReferred;
+    private final int threads;
+    private final AtomicLong rowsLeft = new AtomicLong();
 
-    private long rowsLeft;
+    /** What the next ancestor is asked for. Empty if this one has the tenants. */
+    private final Optional<Referred> found;
 
-    /** @param ranges together they hold the values that have the wanted codes */
-    ParentSearch(Workbench bench, DeleteVectors vectors, Ancestry.Step step, CodeMap wanted, List<ColumnStats> ranges) {
+    ParentSearch(
+            Workbench bench,
+            DeleteVectors vectors,
+            Ancestry.Step step,
+            Referred referred,
+            Optional<Referred> found,
+            int threads) {
         this.bench = bench;
         this.vectors = vectors;
         this.step = step;
-        this.wanted = wanted;
-        this.ranges = ranges;
-        open = hasOrderedCodes() ? wanted.asked().sorted().toArray() : new long[0];
+        this.found = found;
+        this.threads = threads;
+        wanted = new CodeMap(
+                referred.takeCodes(bench, threads),
+                !hasOrderedCodes(),
+                found.isPresent() && !step.next().type().isLong());
+        mayBeReferred = referred.mayLieIn(step.join().type());
     }
 
-    /** The answers, which the next ancestor is asked for. */
-    CodeMap found() {
-        return found;
-    }
-
-    List<ColumnStats> foundRanges() {
-        return foundRanges;
+    CodeMap answers() {
+        return wanted;
     }
 
     /** @param near when the children were written */
@@ -78,8 +84,8 @@ final class ParentSearch {
         long forFew = Math.min(
                 FAR_SLICES * bench.limits().sliceRows(),
                 (long) FAR_GROUPS_PER_CODE * ParquetWriter.ROW_GROUP_ROWS * wanted.open());
-        rowsLeft =
-                rows <= (long) FAR_PARENTS_PER_CODE * wanted.open() ? Long.MAX_VALUE : hasOrderedCodes() ? forFew : 0;
+        rowsLeft.set(
+                rows <= (long) FAR_PARENTS_PER_CODE * wanted.open() ? Long.MAX_VALUE : hasOrderedCodes() ? forFew : 0);
         // Most rows never change, and files of inserts have the tighter bounds.
         readFar(rest.stream()
                 .sorted(Comparator.comparing(file -> file.lineage().kind() != Segment.Kind.INSERTS))
@@ -88,18 +94,15 @@ final class ParentSearch {
 
     /** Returns the files that may hold the codes that are left. */
     private List<TargetFile> readNear(List<TargetFile> files) {
-        rowsLeft = 2 * bench.limits().sliceRows() + (long) NEAR_PARENTS_PER_CODE * wanted.open();
+        rowsLeft.set(2 * bench.limits().sliceRows() + (long) NEAR_PARENTS_PER_CODE * wanted.open());
+        int width = Math.clamp(wanted.open() / CODES_PER_NEAR_FILE, 1, threads);
         Deque<TargetFile> unread = new ArrayDeque<>(files);
         List<TargetFile> unfinished = new ArrayList<>();
         while (!unread.isEmpty() && goesOn()) {
-            List<TargetFile> some = takeSome(unread);
-            List<GroupReader> readers = bench.request(some, file -> new GroupReader(bench, vectors, file));
-            for (int i = 0; i < some.size(); i++) {
-                if (!read(readers.get(i))) {
-                    unfinished.add(some.get(i));
-                }
-                forgetAnswered();
-            }
+            List<TargetFile> some = takeSome(unread, FILES_AT_ONCE * width);
+            List<Boolean> finished = bench.computeAside(
+                    bench.request(some, file -> new GroupReader(bench, vectors, file)), width, this::read);
+            IntStream.range(0, some.size()).filter(i -> !finished.get(i)).forEach(i -> unfinished.add(some.get(i)));
         }
         return Stream.concat(unfinished.stream(), unread.stream())
                 .filter(this::mayMatch)
@@ -109,14 +112,15 @@ final class ParentSearch {
     private void readFar(List<TargetFile> files) {
         Deque<TargetFile> unread = new ArrayDeque<>(files);
         while (!unread.isEmpty() && goesOn()) {
-            bench.request(takeSome(unread), file -> read(new GroupReader(bench, vectors, file)));
-            forgetAnswered();
+            bench.request(
+                    takeSome(unread, Math.max(FILES_AT_ONCE, threads)),
+                    file -> read(new GroupReader(bench, vectors, file)));
         }
     }
 
-    private List<TargetFile> takeSome(Deque<TargetFile> unread) {
+    private List<TargetFile> takeSome(Deque<TargetFile> unread, int count) {
         List<TargetFile> some = new ArrayList<>();
-        while (some.size() < FILES_AT_ONCE && !unread.isEmpty()) {
+        while (some.size() < count && !unread.isEmpty()) {
             Optional.of(unread.remove()).filter(this::mayMatch).ifPresent(some::add);
         }
         return some;
@@ -133,36 +137,19 @@ final class ParentSearch {
                         this::consult);
     }
 
-    private synchronized boolean consult(RowGroup group, RowBlock parents, int[] live) {
-        long[] joins = Labels.codes(parents.column(0));
-        long[] nexts = Labels.codes(parents.column(1));
-        boolean any = false;
-        for (int row : live) {
-            if (!parents.column(0).isNull(row)
-                    && !parents.column(1).isNull(row)
-                    && wanted.answer(joins[row], nexts[row])) {
-                any |= found.ask(nexts[row]);
-            }
-        }
-        if (any) {
-            foundRanges.add(group.stats(step.next()));
-        }
+    private boolean consult(RowGroup group, RowBlock parents, int[] live) {
+        int[] firsts = wanted.answer(new Codes(parents.column(0)), new Codes(parents.column(1)), live, found.isEmpty());
+        found.ifPresent(next -> next.add(parents.column(1), firsts, group.stats(step.next())));
         return spend(group.rows());
     }
 
-    private synchronized boolean spend(long rows) {
-        rowsLeft -= rows;
+    private boolean spend(long rows) {
+        rowsLeft.addAndGet(-rows);
         return goesOn();
     }
 
     private boolean goesOn() {
-        return wanted.open() > 0 && rowsLeft > 0;
-    }
-
-    private void forgetAnswered() {
-        if (open.length > wanted.open()) {
-            open = Arrays.stream(open).filter(wanted::isOpen).toArray();
-        }
+        return wanted.open() > 0 && rowsLeft.get() > 0;
     }
 
     private boolean hasOrderedCodes() {
@@ -174,18 +161,9 @@ final class ParentSearch {
     }
 
     private boolean mayMatch(ColumnStats parents) {
-        if (parents.min() instanceof Value.OfLong(long min) && parents.max() instanceof Value.OfLong(long max)) {
-            int place = Arrays.binarySearch(open, min);
-            return place >= 0 || (~place < open.length && open[~place] <= max);
-        }
-        return ranges.stream().anyMatch(children -> reaches(parents, children) && reaches(children, parents));
-    }
-
-    private boolean reaches(ColumnStats upward, ColumnStats other) {
-        Value most = upward.max();
-        Value least = other.min();
-        return least != null
-                && (most == null || ValueOrder.of(step.join().type()).compare(most, least) >= 0);
+        return (parents.min() instanceof Value.OfLong(long min) && parents.max() instanceof Value.OfLong(long max))
+                ? wanted.isAnyOpen(min, max)
+                : mayBeReferred.test(parents);
     }
 
     private static long distance(Lineage one, Lineage other) {

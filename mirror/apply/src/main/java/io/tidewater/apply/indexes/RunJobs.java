@@ -77,27 +77,34 @@ public final class RunJobs {
             return Stream.empty();
         }
         return switch (result) {
-            case IndexTask.Written(IndexRun run) ->
-                Stream.concat(
-                        index.remove(job.replaced()),
-                        Stream.of(new Change.IndexRunAdded(job.tableId(), job.indexId(), run)));
-            case IndexTask.Refused(List<Long> files) -> refuse(index, job, files);
+            case IndexTask.Written(IndexRun run) -> publish(now, job, List.of(run));
+            case IndexTask.Refused(List<Long> files) -> {
+                refuse(job, files);
+                yield index.remove(job.replaced().stream()
+                        .filter(run -> !Collections.disjoint(run.fileIds(), files))
+                        .toList());
+            }
             case IndexTask.Unreadable failure -> dropUnreadable(index, job, failure);
             case IndexTask.Obsolete() -> Stream.empty();
         };
     }
 
-    private Stream<Change> refuse(PlacedIndex index, Job job, List<Long> files) {
+    /** The changes that put a job's runs in the place of those that it replaces. */
+    Stream<Change> publish(MirrorState now, Job job, List<IndexRun> runs) {
+        return PlacedIndex.find(now, job.tableId(), job.indexId()).stream()
+                .flatMap(index -> Stream.concat(
+                        index.remove(job.replaced()),
+                        runs.stream().map(run -> new Change.IndexRunAdded(job.tableId(), job.indexId(), run))));
+    }
+
+    void refuse(Job job, List<Long> files) {
         for (long file : files) {
             LOG.info(
                     "An index on {} leaves out file {}, whose values are too long",
-                    index.table().schema().name(),
+                    job.index().table().schema().name(),
                     file);
             refused.add(new IndexedFile(job.tableId(), job.indexId(), file));
         }
-        return index.remove(job.replaced().stream()
-                .filter(run -> !Collections.disjoint(run.fileIds(), files))
-                .toList());
     }
 
     private static Stream<Change> dropUnreadable(PlacedIndex index, Job job, IndexTask.Unreadable failure) {

@@ -1,9 +1,9 @@
 package io.tidewater.apply.indexes;
 
+import com.google.common.collect.Streams;
 import io.tidewater.apply.commit.Purge;
 import io.tidewater.apply.work.Limits;
 import io.tidewater.apply.work.Tiers;
-import io.tidewater.table.index.IndexPages;
 import io.tidewater.table.parquet.DataFile;
 import io.tidewater.table.schema.Value;
 import io.tidewater.table.state.IndexRun;
@@ -23,7 +23,7 @@ import java.util.stream.Stream;
 /**
  * Chooses the runs that one index needs next. Each run is kept larger than all smaller ones together, so an index has one for
  * each doubling at most, and an entry is written about as often. Runs of the size of one full merge double three times at once.
- * A first build writes each entry twice: its merges wait until they are full, or the table is covered.
+ * A first build leaves a large run or two for each node. Those of an index by tenant stay, and others are then merged.
  */
 final class RunPlanner {
     /** Most urgent first. */
@@ -64,6 +64,10 @@ final class RunPlanner {
             return readsFiles && bytes <= limits.sortedBytes();
         }
 
+        boolean isInOnePass(Limits limits) {
+            return readsFiles && bytes > FEW_LOADS * limits.loadBytes();
+        }
+
         IndexTask sorting(MirrorState state, List<TargetFile> some) {
             return task(state, some, List.of(), ValueRange.ALL);
         }
@@ -77,7 +81,7 @@ final class RunPlanner {
                     state.version().value(),
                     tableId(),
                     indexId(),
-                    some.stream().map(TargetFile::id).toList(),
+                    some.stream().map(TargetFile::id).sorted().toList(),
                     runs,
                     range);
         }
@@ -94,6 +98,9 @@ final class RunPlanner {
 
     /** Up to so many loads, files are soon sorted. */
     private static final int FEW_LOADS = 2;
+
+    /** So many large runs by tenant stay as they are. Each costs a query about a microsecond, and a merge has every node fetch it again. */
+    private static final int MOST_LARGE_BY_TENANT = 16;
 
     private record Sized(IndexRun run, List<TargetFile> files, long bytes) {}
 
@@ -137,12 +144,16 @@ final class RunPlanner {
                         .reversed(),
                 file -> ids.contains(file.id()));
         List<Job> jobs = new ArrayList<>();
+        List<TargetFile> history = new ArrayList<>();
         for (List<TargetFile> gap : gaps) {
-            Urgency urgency = isFew(bytes(gap)) ? Urgency.NEW_FILES : Urgency.HISTORY;
-            // An index is dropped as soon as its successor covers as much.
-            if (urgency == Urgency.NEW_FILES || !index.isSuperseded()) {
-                loads.group(gap).forEach(files -> jobs.add(job(files, List.of(), urgency)));
+            if (isFew(bytes(gap))) {
+                loads.group(gap).forEach(files -> jobs.add(job(files, List.of(), Urgency.NEW_FILES)));
+            } else if (!index.isSuperseded()) { // An index is dropped as soon as its successor covers as much.
+                history.addAll(gap);
             }
+        }
+        if (!history.isEmpty()) {
+            jobs.add(job(history, List.of(), Urgency.HISTORY));
         }
         return jobs;
     }
@@ -151,7 +162,7 @@ final class RunPlanner {
     private Job coverWithSmallRuns(List<TargetFile> files) {
         long bytes = bytes(files);
         List<Sized> joined = new ArrayList<>();
-        for (Sized run : freeRuns()) {
+        for (Sized run : freeRuns(true)) {
             if (run.bytes > Math.max(bytes, limits.sortedBytes() / TINY_SHARE)
                     || bytes + run.bytes > limits.sortedBytes()) {
                 break;
@@ -163,11 +174,19 @@ final class RunPlanner {
     }
 
     List<Job> merges() {
-        List<Sized> runs = freeRuns();
-        return Stream.concat(
+        List<Sized> runs = freeRuns(true);
+        return Streams.concat(
                         doublings(runs.stream().filter(run -> !isLarge(run)).toList()),
-                        largeMerges(runs.stream().filter(this::isLarge).toList()))
+                        largeMerges(runs.stream().filter(this::isLarge).toList()),
+                        repackings())
                 .toList();
+    }
+
+    /** Runs of earlier formats are built again from their files, and serve until then. */
+    private Stream<Job> repackings() {
+        return index.isSuperseded()
+                ? Stream.empty()
+                : freeRuns(false).stream().map(run -> job(List.of(), List.of(run), Urgency.HISTORY));
     }
 
     private Stream<Job> doublings(List<Sized> runs) {
@@ -203,10 +222,14 @@ final class RunPlanner {
     private Stream<Job> largeMerges(List<Sized> runs) {
         if (runs.size()
                 < index.index().runs().values().stream()
+                        .filter(IndexRun::packed)
                         .map(this::sized)
                         .filter(this::isLarge)
                         .count()) {
             return Stream.empty();
+        }
+        if (index.definition().byTenant() && (runs.size() <= MOST_LARGE_BY_TENANT || isCatchingUp(runs))) {
+            return renewals(runs).limit(1);
         }
         Stream<Job> merges = IntStream.rangeClosed(LARGE_FAN_IN, runs.size())
                 .mapToObj(end -> runs.subList(end - LARGE_FAN_IN, end))
@@ -223,8 +246,9 @@ final class RunPlanner {
     }
 
     /** From the smallest up. */
-    private List<Sized> freeRuns() {
+    private List<Sized> freeRuns(boolean packed) {
         return index.index().runs().values().stream()
+                .filter(run -> run.packed() == packed)
                 .filter(run -> run.fileIds().stream().allMatch(isFree::test))
                 .map(this::sized)
                 .filter(run -> !run.files.isEmpty())
@@ -246,7 +270,7 @@ final class RunPlanner {
     }
 
     private boolean isLarge(Sized run) {
-        return run.bytes > fullMergeBytes() / 2;
+        return index.definition().byTenant() ? !isFew(run.bytes) : run.bytes > fullMergeBytes() / 2;
     }
 
     private long fullMergeBytes() {
@@ -258,7 +282,7 @@ final class RunPlanner {
      * worth it for a few loads if some children had found no parent.
      */
     private boolean isWorthMerging(IndexRun run, long jobBytes) {
-        if (!run.parts().stream().allMatch(IndexPages::hasBoundedPages)) {
+        if (!run.packed()) {
             return false;
         }
         return run.links().isEmpty()

@@ -81,7 +81,13 @@ public final class SmallBuilds {
         MirrorState state = committer.state();
         try {
             return job.sorting(state, job.files())
-                    .run(bench, vectors, state, staging::nextKey, bench.limits().sortedBytes(), 1);
+                    .run(
+                            bench,
+                            vectors,
+                            state,
+                            staging::nextKey,
+                            new RunSorter.Means(1, bench.limits().sortedBytes(), false),
+                            IndexSource.Watch.NONE);
         } catch (MissingFileException | CorruptDataException e) {
             var failure = IndexTask.Unreadable.by(e);
             TableState table = committer.state().tables().get(job.tableId());

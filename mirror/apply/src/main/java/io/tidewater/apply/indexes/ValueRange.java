@@ -10,6 +10,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.IntPredicate;
+import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Some of the values that entries are sorted by. Either end may be open. */
@@ -21,10 +23,10 @@ record ValueRange(@Nullable Value after, @Nullable Value through) {
      *
      * @param pages all that overlap it, or an even sample
      */
-    List<ValueRange> cut(List<BoundedFile> pages, ValueOrder order, long count) {
-        long share = pages.stream().mapToLong(BoundedFile::bytes).sum() / Math.max(1, count);
+    List<ValueRange> cut(List<Bounds> pages, ValueOrder order, long count) {
+        long share = pages.stream().mapToLong(Bounds::bytes).sum() / Math.max(1, count);
         Map<Value, Long> bytesFrom = new TreeMap<>(order);
-        for (BoundedFile page : pages) {
+        for (Bounds page : pages) {
             Value min = page.min();
             if (min != null
                     && (after == null || order.compare(min, after) > 0)
@@ -47,11 +49,45 @@ record ValueRange(@Nullable Value after, @Nullable Value through) {
         return ranges;
     }
 
-    boolean overlaps(BoundedFile file, ValueOrder order) {
+    boolean overlaps(Bounds file, ValueOrder order) {
         Value min = file.min();
         Value max = file.max();
         return (after == null || max == null || order.compare(max, after) > 0)
                 && (through == null || (min != null && order.compare(min, through) <= 0));
+    }
+
+    /** How many of the first so many entries, which the function numbers in their order, lie below it. */
+    int startIn(EntryBuffer entries, ValueOrder order, IntUnaryOperator rows, int count) {
+        return after == null
+                ? 0
+                : countWhile(at -> order.compare(entries.value(rows.applyAsInt(at)), after) <= 0, count);
+    }
+
+    /** How many of them lie below or in it. */
+    int endIn(EntryBuffer entries, ValueOrder order, IntUnaryOperator rows, int count) {
+        return through == null
+                ? count
+                : countWhile(at -> order.compare(entries.value(rows.applyAsInt(at)), through) <= 0, count);
+    }
+
+    /** For a test that holds for some first places below the count, and for no others. */
+    static int countWhile(IntPredicate test, int count) {
+        if (count == 0 || !test.test(0)) {
+            return 0;
+        }
+        if (test.test(count - 1)) {
+            return count;
+        }
+        int low = 1;
+        for (int high = count - 1; low < high; ) {
+            int middle = (low + high) >>> 1;
+            if (test.test(middle)) {
+                low = middle + 1;
+            } else {
+                high = middle;
+            }
+        }
+        return low;
     }
 
     /** The column may have got a wider type since the range was chosen. */

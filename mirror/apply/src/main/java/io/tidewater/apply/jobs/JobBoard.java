@@ -21,6 +21,8 @@ final class JobBoard {
     private static final String CLAIM = "claim";
     private static final String BEAT = "beat";
     private static final String DONE = "done";
+    private static final String ROLL = "roll5";
+    private static final String HERE = "here-";
     private static final int MOST_KEYS = 1000;
 
     /** @param failure empty if it succeeded */
@@ -35,6 +37,12 @@ final class JobBoard {
         List<ObjectNames.Owner> unclaimed(JobKind kind) {
             return keys.keySet().stream()
                     .filter(job -> has(job, kind.suffix()) && !isClaimed(job))
+                    .toList();
+        }
+
+        List<ObjectNames.Owner> callsUnansweredBy(String node) {
+            return keys.keySet().stream()
+                    .filter(call -> has(call, ROLL) && !has(call, HERE + node))
                     .toList();
         }
 
@@ -75,6 +83,28 @@ final class JobBoard {
         return bench.get(key(job, CLAIM))
                 .filter(first -> new String(first, UTF_8).equals(claimant))
                 .flatMap(_ -> bench.get(key(job, kind.suffix())));
+    }
+
+    boolean isPosted(ObjectNames.Owner job, JobKind kind) {
+        return bench.holds(key(job, kind.suffix()), 1);
+    }
+
+    void callRoll(ObjectNames.Owner call) {
+        bench.create(key(call, ROLL), new byte[1]);
+    }
+
+    void answerRoll(ObjectNames.Owner call, String node) {
+        bench.offer(key(call, HERE + node), new byte[1]);
+    }
+
+    List<String> answers(ObjectNames.Owner call) {
+        return bench.list(key(call, HERE), "", MOST_KEYS);
+    }
+
+    /** An answer that comes later is swept up as an orphan. */
+    void endRoll(ObjectNames.Owner call) {
+        bench.delete(List.of(key(call, ROLL)));
+        bench.delete(answers(call));
     }
 
     /** Each beat takes the place of the one before. They are counted from 1. */

@@ -1,9 +1,12 @@
 package io.tidewater.apply.jobs;
 
-/** Each kind of job has threads of its own on a node, so none waits for another. */
+/** No kind of job waits for a kind that takes much longer, since a node has other threads for it. */
 public enum JobKind {
     COMPACTION("job5"),
-    INDEX("index5");
+    /** Some seconds of work on an index. */
+    INDEX("index5"),
+    /** One node's share of the build of an index, which may take minutes. */
+    BUILD("build5");
 
     private final String suffix;
 

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 
 /**
@@ -26,8 +27,9 @@ public final class PostedJobs<T> {
     /**
      * @param staging keeps the job's objects until the caller closes it
      * @param failure empty if there is a result
+     * @param took since it was claimed
      */
-    public record Ended<T>(T job, Staging staging, byte[] result, String failure) {}
+    public record Ended<T>(T job, Staging staging, byte[] result, String failure, Duration took) {}
 
     private static final Duration SILENCE = JobRunner.BEAT.multipliedBy(3);
     private static final Duration LEAST_PATIENCE = Duration.ofSeconds(30);
@@ -41,6 +43,7 @@ public final class PostedJobs<T> {
         private final Pace patience;
         private List<String> keys = List.of();
         private boolean claimed;
+        private long claimedNanos;
 
         Posted(Posting<T> posting) {
             job = posting.job;
@@ -48,10 +51,13 @@ public final class PostedJobs<T> {
             patience = new Pace(bench.environment(), time.multipliedBy(leniency)).restart();
         }
 
-        Optional<JobBoard.Report> end(JobBoard.Listing listing) {
+        Optional<JobBoard.Report> end(JobBoard.Listing listing, BiPredicate<T, Duration> isOverdue) {
             ObjectNames.Owner name = staging.owner();
             List<String> before = keys;
             keys = listing.keys().get(name);
+            if (!claimed) {
+                claimedNanos = bench.environment().nanoTime();
+            }
             claimed = listing.isClaimed(name);
             boolean waits = listing.unclaimed(kind).contains(name);
             if (waits) {
@@ -63,9 +69,16 @@ public final class PostedJobs<T> {
             if (listing.isReported(name)) {
                 return board.reportOf(name);
             }
+            if (claimed && isOverdue.test(job, took())) {
+                return Optional.of(JobBoard.Report.failed("its node is much slower than the others"));
+            }
             return silence.isDue() || patience.isDue()
                     ? Optional.of(JobBoard.Report.failed("its node has not answered in time"))
                     : Optional.empty();
+        }
+
+        Duration took() {
+            return Duration.ofNanos(bench.environment().nanoTime() - claimedNanos);
         }
     }
 
@@ -114,6 +127,11 @@ public final class PostedJobs<T> {
 
     /** Hands over the jobs that have ended, if any have, and takes them off the board. */
     public void collect(Consumer<List<Ended<T>>> receiver) {
+        collect((_, _) -> false, receiver);
+    }
+
+    /** @param isOverdue whether to give up a job that a node has had for so long. Other threads ask it while this one waits. */
+    public void collect(BiPredicate<T, Duration> isOverdue, Consumer<List<Ended<T>>> receiver) {
         if (posted.isEmpty()) {
             return;
         }
@@ -121,8 +139,9 @@ public final class PostedJobs<T> {
         List<Ended<T>> ended = bench
                 .request(
                         List.copyOf(posted),
-                        it -> it.end(listing)
-                                .map(report -> new Ended<>(it.job, it.staging, report.result(), report.failure())))
+                        it -> it.end(listing, isOverdue)
+                                .map(report ->
+                                        new Ended<>(it.job, it.staging, report.result(), report.failure(), it.took())))
                 .stream()
                 .flatMap(Optional::stream)
                 .toList();

@@ -9,7 +9,6 @@ import io.tidewater.apply.work.Workbench;
 import io.tidewater.table.state.DeleteVectors;
 import io.tidewater.table.state.TargetFile;
 import java.util.Optional;
-import java.util.function.Supplier;
 
 /**
  * Does a compaction that {@link TargetCompactor} has posted, and indexes its files.
@@ -19,9 +18,9 @@ import java.util.function.Supplier;
 public record RewriteRunner(Workbench bench, DeleteVectors vectors, IndexLane lane, Optional<KeyCache> keys)
         implements JobRunner.Work {
     @Override
-    public byte[] run(byte[] description, Supplier<String> names) {
-        Rewrite rewrite = Rewrite.decode(description);
-        Outputs outputs = new Outputs(bench, names);
+    public byte[] run(JobRunner.Claimed job) {
+        Rewrite rewrite = Rewrite.decode(job.description());
+        Outputs outputs = new Outputs(bench, job.names());
         Inputs inputs = new Inputs(bench, rewrite.inputs().stream().map(TargetFile::file));
         Rewrite.Result result = rewrite.run(
                 bench,
@@ -30,7 +29,7 @@ public record RewriteRunner(Workbench bench, DeleteVectors vectors, IndexLane la
                 outputs,
                 (file, reader) -> keys.ifPresent(cache -> cache.learn(rewrite.table(), file, reader)));
         outputs.finish();
-        return lane.cover(rewrite.table().id(), result.files(), rewrite.lineage(), names)
+        return lane.cover(rewrite.table().id(), result.files(), rewrite.lineage(), job.names())
                 .encode();
     }
 }

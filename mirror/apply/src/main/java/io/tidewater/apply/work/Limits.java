@@ -50,6 +50,16 @@ public record Limits(
         return Math.clamp(keyCacheBytes / 5 * 4, sortedBytes(), parallelism * taskBytes);
     }
 
+    /** The heap in which a node holds the packed rows of its share of a build. A standby has no keys to keep. */
+    public long heldBytes(boolean onCommitter) {
+        return onCommitter ? loadBytes() : Math.min(keyCacheBytes * 3 / 2, 4 * loadBytes());
+    }
+
+    /** The most stored bytes in such a share. Large tenants' rows are not held for long, and the committer has other work. */
+    public long shareBytes(boolean onCommitter) {
+        return onCommitter ? heldBytes(true) : heldBytes(false) * 5 / 2;
+    }
+
     /** How many runs of an index one merge reads. Each holds a decoded page. */
     public int mergedAtOnce() {
         return Math.clamp(taskBytes / (3 * MB / 2), 32, 256);

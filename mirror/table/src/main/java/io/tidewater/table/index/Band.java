@@ -1,14 +1,10 @@
 package io.tidewater.table.index;
 
-import com.google.common.primitives.Ints;
 import io.tidewater.table.codec.ByteInput;
 import io.tidewater.table.codec.ByteOutput;
 import io.tidewater.table.parquet.ByteRange;
 import io.tidewater.table.parquet.ByteSource;
 import io.tidewater.table.parquet.ColumnChunk;
-import io.tidewater.table.parquet.EncodedFile;
-import io.tidewater.table.parquet.FileIndex;
-import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.IntPredicate;
@@ -20,22 +16,6 @@ import java.util.stream.IntStream;
  * together. The smallest kinds come first, since those can share a request.
  */
 final class Band {
-    /** A page that has yet to be stored, with its chunks in the order in which they lie. */
-    record Member(EncodedFile page, List<ColumnChunk> chunks) {
-        static Member of(EncodedFile page) {
-            return new Member(
-                    page,
-                    FileIndex.read(page.unplaced(), ByteSource.of(page.bytes(), 0)).rowGroups().stream()
-                            .flatMap(group -> group.chunks().stream())
-                            .sorted(Comparator.comparingInt(ColumnChunk::offset))
-                            .toList());
-        }
-
-        List<Integer> columnIds() {
-            return chunks.stream().map(chunk -> chunk.stats().columnId()).toList();
-        }
-    }
-
     private final int start;
     private final List<Integer> columnIds;
 
@@ -60,33 +40,6 @@ final class Band {
             }
         }
         end = place;
-    }
-
-    /** Appends pages that have the same columns to their part. */
-    static Band write(List<Member> members, ByteOutput part) {
-        int[][] cuts = members.stream()
-                .map(member -> Ints.concat(
-                        new int[] {0},
-                        member.chunks.stream().mapToInt(ColumnChunk::end).toArray(),
-                        new int[] {member.page.bytes().length}))
-                .toArray(int[][]::new);
-        var band = new Band(part.size(), members.getFirst().columnIds(), cuts);
-        for (int piece : band.storedOrder()) {
-            for (int page = 0; page < cuts.length; page++) {
-                part.write(members.get(page).page.bytes(), cuts[page][piece], band.length(page, piece));
-            }
-        }
-        return band;
-    }
-
-    void writeTo(ByteOutput out) {
-        out.writeVarLong(start);
-        out.writeList(columnIds, id -> out.writeVarLong(id));
-        out.writeList(Arrays.asList(cuts), page -> {
-            for (int piece = 1; piece < page.length; piece++) {
-                out.writeVarLong(page[piece] - page[piece - 1]);
-            }
-        });
     }
 
     static Band readFrom(ByteInput in) {

@@ -3,7 +3,6 @@ package io.tidewater.table.index;
 import com.google.common.primitives.ImmutableIntArray;
 import com.google.common.primitives.Ints;
 import io.tidewater.table.codec.ByteInput;
-import io.tidewater.table.codec.ByteOutput;
 import io.tidewater.table.parquet.ColumnStats;
 import io.tidewater.table.parquet.DataFile;
 import io.tidewater.table.schema.Column;
@@ -13,7 +12,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.RandomAccess;
-import java.util.SortedMap;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -52,17 +50,6 @@ public final class PageDirectory extends AbstractList<DataFile> implements Rando
         }
         firstPagesOfBands = firstPages.build().toArray();
         bandStarts = starts.build().toArray();
-    }
-
-    /** @param bands by the numbers of their first pages */
-    static byte[] encode(List<DataFile> pages, SortedMap<Integer, Band> bands) {
-        var out = new ByteOutput();
-        out.writeList(pages, page -> page.writeWithoutObject(out));
-        bands.forEach((firstPage, band) -> {
-            out.writeVarLong(firstPage);
-            band.writeTo(out);
-        });
-        return out.toChecksummedBytes();
     }
 
     public int retainedBytes() {

@@ -113,7 +113,7 @@ public final class ColumnBuffer {
 
     private static int @Nullable [] codesIn(StringTable into, BytesVector strings) {
         int[] entries = strings.codes();
-        if (entries == null || strings.nullCount() == entries.length) {
+        if (entries == null || (into.size() == 0 && strings.nullCount() == entries.length)) {
             return null;
         }
         int[] known = new int[strings.entryCount()];

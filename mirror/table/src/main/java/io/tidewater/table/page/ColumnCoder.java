@@ -27,6 +27,33 @@ final class ColumnCoder {
         this.dictionary = dictionary;
     }
 
+    /** Decides for all rows together whether their new strings get codes. */
+    void learn(ColumnBuffer column) {
+        StringTable source = column.table();
+        if (source != null && !source.equals(dictionary) && bringsAny(column, translationOf(source))) {
+            var _ = code(column, new long[column.size()]);
+        }
+    }
+
+    private static boolean bringsAny(ColumnBuffer column, int[] known) {
+        int[] codes = column.codes();
+        for (int row = 0; row < column.size(); row++) {
+            if (known[codes[row]] == 0 && !column.isNull(row)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private int[] translationOf(StringTable source) {
+        int[] known = translations.get(source);
+        if (known == null || known.length < source.size()) {
+            known = Arrays.copyOf(known == null ? new int[0] : known, source.size() + source.size() / 8);
+            translations.put(source, known);
+        }
+        return known;
+    }
+
     /** Gives each row that is not NULL its code, or returns false. */
     boolean code(ColumnBuffer column, long[] codes) {
         StringTable source = column.table();
@@ -38,12 +65,7 @@ final class ColumnCoder {
             if (source.equals(dictionary)) {
                 return true;
             }
-            int[] known = translations.get(source);
-            if (known == null || known.length < source.size()) {
-                known = Arrays.copyOf(known == null ? new int[0] : known, source.size() + source.size() / 8);
-                translations.put(source, known);
-            }
-            return translate(column, source, known, codes);
+            return translate(column, source, translationOf(source), codes);
         }
         if (rowsToSkip > 0) {
             rowsToSkip -= column.size();

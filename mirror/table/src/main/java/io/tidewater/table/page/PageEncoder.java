@@ -54,6 +54,19 @@ public final class PageEncoder {
         return encode(buffers);
     }
 
+    /**
+     * Adds to the dictionaries the coded strings of many rows, if those repeat. A small page alone would not show that. All of the
+     * rows must get into pages.
+     */
+    public void learn(List<ColumnBuffer> columns) {
+        for (int place = 0; place < coders.length; place++) {
+            ColumnCoder coder = coders[place];
+            if (coder != null) {
+                coder.learn(columns.get(place));
+            }
+        }
+    }
+
     /** @param columns one for each of the layout's, which are left as they are */
     public EncodedPage encode(List<ColumnBuffer> columns) {
         int rows = columns.getFirst().size();

@@ -125,7 +125,7 @@ public final class Ledger implements ObjectStore {
         CreateResult result = store.create(key, bytes);
         if (result instanceof CreateResult.Created) {
             note(key, Arrays.hashCode(bytes));
-            indexJobs += key.endsWith("-index5") ? 1 : 0;
+            indexJobs += key.endsWith("-index5") || key.endsWith("-build5") ? 1 : 0;
             check(() -> {
                 if (slot(key, "metalog/") == batches.size()) {
                     checkBatch(MetalogEntry.decode(Entry.decode(key, bytes).payload()));

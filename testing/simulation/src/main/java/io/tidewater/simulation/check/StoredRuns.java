@@ -2,6 +2,10 @@ package io.tidewater.simulation.check;
 
 import com.google.common.collect.Comparators;
 import io.tidewater.table.index.IndexPages;
+import io.tidewater.table.page.Dictionaries;
+import io.tidewater.table.page.Directory;
+import io.tidewater.table.page.PageReader;
+import io.tidewater.table.page.PartSource;
 import io.tidewater.table.parquet.DataFile;
 import io.tidewater.table.schema.Column;
 import io.tidewater.table.schema.Value;
@@ -13,6 +17,7 @@ import io.tidewater.table.state.MirrorState;
 import io.tidewater.table.state.TableIndex;
 import io.tidewater.table.state.TableState;
 import io.tidewater.table.state.TargetFile;
+import io.tidewater.table.vector.RowBlock;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -21,6 +26,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Compares each run of an index, as it enters the log, with the files that it names. */
 final class StoredRuns {
@@ -45,9 +52,11 @@ final class StoredRuns {
                                         index.definition(),
                                         state.version().value());
                         checkEntries(table, index.definition(), run, what);
-                        checkOrder(run.parts(), index.definition().sortColumn(table.schema()), what);
+                        checkOrder(run, run.parts(), index.definition().sortColumn(table.schema()), what);
                         if (index.definition().isChild()) {
                             checkLinks(table, index.definition(), run, "the links of " + what);
+                        } else if (index.definition().byTenant()) {
+                            checkLabels(table, index.definition(), run, what);
                         }
                     }
                 }
@@ -57,12 +66,13 @@ final class StoredRuns {
 
     private void checkEntries(TableState table, IndexDefinition index, IndexRun run, String what) {
         List<Column> held = index.heldColumns(table.schema());
-        Map<List<Long>, List<List<Optional<Value>>>> byPlace = read(run.parts(), IndexPages.entryColumns(held)).stream()
-                .collect(Collectors.groupingBy(
-                        entry -> entry.subList(held.size(), entry.size()).stream()
-                                .map(StoredTables::number)
-                                .toList(),
-                        Collectors.mapping(entry -> entry.subList(0, held.size()), Collectors.toList())));
+        Map<List<Long>, List<List<Optional<Value>>>> byPlace =
+                read(run, run.parts(), IndexPages.entryColumns(held)).stream()
+                        .collect(Collectors.groupingBy(
+                                entry -> entry.subList(held.size(), entry.size()).stream()
+                                        .map(StoredTables::number)
+                                        .toList(),
+                                Collectors.mapping(entry -> entry.subList(0, held.size()), Collectors.toList())));
         for (int place = 0; place < run.fileIds().size(); place++) {
             TargetFile file = table.files().get(run.fileIds().get(place));
             if (file != null) {
@@ -72,7 +82,8 @@ final class StoredRuns {
                     List<Optional<Value>> values = rows.get(row);
                     Promise.requireSameRows(
                             byPlace.getOrDefault(List.of((long) place, (long) row), List.of()),
-                            values.get(table.schema().indexOf(index.columnId())).stream()
+                            Stream.of(values.get(table.schema().indexOf(index.columnId())))
+                                    .filter(value -> value.isPresent() || (index.byTenant() && !index.isChild()))
                                     .map(_ -> held.stream()
                                             .map(column ->
                                                     values.get(table.schema().indexOf(column.id())))
@@ -84,11 +95,21 @@ final class StoredRuns {
         }
     }
 
+    private void checkLabels(TableState table, IndexDefinition index, IndexRun run, String what) {
+        Column tenant = table.schema().column(index.columnId()).orElseThrow();
+        for (List<Optional<Value>> entry : read(run, run.parts(), List.of(tenant, Labels.LABEL))) {
+            Promise.PREFIX.require(
+                    entry.getFirst().map(Labels::of).orElse(Labels.NULL_TENANT) == StoredTables.number(entry.getLast()),
+                    "%s has an entry under another tenant's label",
+                    what);
+        }
+    }
+
     private void checkLinks(TableState table, IndexDefinition index, IndexRun run, String what) {
-        checkOrder(run.links(), Labels.LINK, what);
+        checkOrder(run, run.links(), Labels.LINK, what);
         Column referring = table.schema().column(index.columnId()).orElseThrow();
-        List<List<Long>> links = pairs(read(run.links(), Labels.LINK_COLUMNS));
-        List<List<Long>> needed = pairs(read(run.parts(), List.of(referring, Labels.LABEL)));
+        List<List<Long>> links = pairs(read(run, run.links(), Labels.LINK_COLUMNS));
+        List<List<Long>> needed = pairs(read(run, run.parts(), List.of(referring, Labels.LABEL)));
         Set<List<Long>> earlier =
                 earlierLinks.computeIfAbsent(List.of((long) table.id(), index.id()), _ -> new HashSet<>());
         // A merge leaves out the entries of rows that have gone, and keeps their links.
@@ -128,20 +149,32 @@ final class StoredRuns {
                 .toList();
     }
 
-    private void checkOrder(List<DataFile> parts, Column column, String what) {
-        List<Value> values = read(parts, List.of(column)).stream()
+    private void checkOrder(IndexRun run, List<DataFile> parts, Column column, String what) {
+        List<Value> values = read(run, parts, List.of(column)).stream()
                 .map(row -> row.getFirst().orElseThrow())
                 .toList();
         Promise.PREFIX.require(Comparators.isInOrder(values, ValueOrder.of(column.type())), "%s is not sorted", what);
     }
 
-    private List<List<Optional<Value>>> read(List<DataFile> parts, List<Column> columns) {
+    private List<List<Optional<Value>>> read(IndexRun run, List<DataFile> parts, List<Column> columns) {
         return parts.stream()
-                .flatMap(part -> {
-                    return IndexPages.pages(part, stored.bytesOf(part)).stream()
-                            .flatMap(page ->
-                                    stored.read(page.file(), columns, () -> page.open(stored.bytesOf(part))).stream());
-                })
+                .flatMap(part -> stored.read(part, columns, () -> read(run, part, columns)).stream())
                 .toList();
+    }
+
+    private RowBlock read(IndexRun run, DataFile part, List<Column> columns) {
+        var source = PartSource.of(
+                new Directory(part.object(), stored.read(IndexPages.directoryOf(part))),
+                run.dictionariesOf(part)
+                        .map(extent -> Dictionaries.decode(extent.object(), stored.read(extent)))
+                        .orElseGet(Dictionaries::new),
+                stored.bytesOf(part));
+        var reader = new PageReader();
+        return RowBlock.concat(IntStream.range(0, source.directory().pageCount())
+                .mapToObj(page -> {
+                    reader.open(source, page);
+                    return reader.read(columns);
+                })
+                .toList());
     }
 }

@@ -127,19 +127,23 @@ public final class StoredTables {
     }
 
     List<List<Optional<Value>>> read(DataFile file, List<Column> columns) {
-        return read(file, columns, () -> ParquetReader.open(file, bytesOf(file).fetched(0, file.length())));
+        return read(
+                file,
+                columns,
+                () -> ParquetReader.open(file, bytesOf(file).fetched(0, file.length()))
+                        .readAll(columns));
     }
 
     ByteSource bytesOf(DataFile file) {
         return (offset, length) -> read(new Extent(file.object(), file.offset() + offset, length));
     }
 
-    List<List<Optional<Value>>> read(DataFile file, List<Column> columns, Supplier<ParquetReader> reader) {
+    List<List<Optional<Value>>> read(DataFile file, List<Column> columns, Supplier<RowBlock> reader) {
         Decoded known = decoded.get(file);
         if (known == null
                 || known.columns().size() < columns.size()
                 || !known.columns().subList(0, columns.size()).equals(columns)) {
-            RowBlock block = reader.get().readAll(columns);
+            RowBlock block = reader.get();
             known = new Decoded(
                     columns,
                     Row.allOf(block.columns(), IntStream.range(0, block.size()).toArray()));

@@ -1,0 +1,60 @@
+package io.tidewater.apply.indexes;
+
+import com.google.common.hash.HashFunction;
+import com.google.common.hash.Hashing;
+import io.tidewater.table.codec.Words;
+import io.tidewater.table.state.Labels;
+import io.tidewater.table.vector.BytesVector;
+import io.tidewater.table.vector.ColumnVector;
+import io.tidewater.table.vector.LongVector;
+import java.security.SecureRandom;
+
+/** The {@link Labels#code codes} of a column that joins children to parents, with what tells apart two values of one code. */
+record Codes(ColumnVector values) {
+    private static final int UUID_BYTES = 16;
+
+    /** Its key is secret, so nobody can choose two values that agree in this too. No result depends on the key. */
+    private static final HashFunction CHECK =
+            Hashing.sipHash24(new SecureRandom().nextLong(), new SecureRandom().nextLong());
+
+    long code(int row) {
+        return switch (values) {
+            case LongVector numbers -> numbers.get(row);
+            case BytesVector strings -> Words.hash(strings.data(), strings.start(row), strings.end(row));
+        };
+    }
+
+    /** A number is its code, and the code of a UUID and its first half determine the other half. */
+    long check(int row) {
+        return switch (values) {
+            case LongVector _ -> 0;
+            case BytesVector strings
+            when strings.length(row) == UUID_BYTES -> Words.littleLong(strings.data(), strings.start(row));
+            case BytesVector strings ->
+                CHECK.hashBytes(strings.data(), strings.start(row), strings.length(row))
+                        .asLong();
+        };
+    }
+
+    /** A parent's children are mostly neighbours, and are looked up once. */
+    boolean same(int row, int other) {
+        return switch (values) {
+            case LongVector numbers -> numbers.get(row) == numbers.get(other);
+            case BytesVector strings -> Entries.same(strings, row, strings, other);
+        };
+    }
+
+    /** Ascending and without repeats, for those of the rows that are not NULL. */
+    long[] distinct(int[] rows) {
+        long[] codes = new long[rows.length];
+        int count = 0;
+        int last = -1;
+        for (int row : rows) {
+            if (!values.isNull(row) && (last < 0 || !same(row, last))) {
+                codes[count++] = code(row);
+                last = row;
+            }
+        }
+        return CodeSet.distinct(codes, count);
+    }
+}

@@ -1,0 +1,170 @@
+package io.tidewater.apply.indexes;
+
+import io.tidewater.table.codec.Words;
+import io.tidewater.table.key.KeyOrder;
+import io.tidewater.table.key.Keys;
+import io.tidewater.table.page.ColumnBuffer;
+import io.tidewater.table.schema.Value;
+import io.tidewater.table.vector.ColumnVector;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** Entries that one thread collects and sorts, in arrays that it uses again. */
+final class EntryBuffer {
+    /** What sorting takes for each entry, beside its key. */
+    private static final int SORTING_BYTES = 16;
+
+    private final EntryLayout layout;
+    private final List<ColumnBuffer> columns;
+
+    /** The bytes of the strings of the entries before each. Its end has not been counted yet. */
+    private long[] stringsBefore = new long[1];
+
+    private int counted;
+    private long keyBytes;
+
+    EntryBuffer(EntryLayout layout) {
+        this.layout = layout;
+        columns = layout.page().newBuffers();
+    }
+
+    List<ColumnBuffer> columns() {
+        return columns;
+    }
+
+    ColumnBuffer column(int place) {
+        return columns.get(place);
+    }
+
+    int size() {
+        return columns.getFirst().size();
+    }
+
+    void clear() {
+        columns.forEach(ColumnBuffer::clear);
+        counted = 0;
+        keyBytes = 0;
+    }
+
+    /** Appends the other's entries {@code rows[from..to)}. */
+    void append(EntryBuffer other, int[] rows, int from, int to) {
+        for (int place = 0; from < to && place < columns.size(); place++) {
+            column(place).append(other.column(place), rows, from, to);
+        }
+    }
+
+    void appendAll(EntryBuffer other) {
+        for (int place = 0; other.size() > 0 && place < columns.size(); place++) {
+            column(place).append(other.column(place), 0, other.size());
+        }
+    }
+
+    /** About the heap that holding and sorting them takes. */
+    long heapBytes() {
+        countStrings();
+        long bytes = (long) SORTING_BYTES * size() + 2 * keyBytes;
+        for (ColumnBuffer column : columns) {
+            bytes += (long) size() * (column.isLong() ? Long.BYTES : Integer.BYTES);
+            bytes += column.isLong() || column.table() != null ? 0 : column.start(size());
+        }
+        return bytes;
+    }
+
+    /** The bytes of an entry's strings. */
+    int stringBytes(int row) {
+        if (row >= counted) {
+            countStrings();
+        }
+        return (int) (stringsBefore[row + 1] - stringsBefore[row]);
+    }
+
+    private void countStrings() {
+        int size = size();
+        if (stringsBefore.length <= size) {
+            stringsBefore = Arrays.copyOf(stringsBefore, Math.max(size + 1, 2 * stringsBefore.length));
+        }
+        Arrays.fill(stringsBefore, counted + 1, size + 1, 0);
+        for (int place = 0; place < columns.size(); place++) {
+            ColumnBuffer column = column(place);
+            if (!column.isLong()) {
+                long total = 0;
+                for (int row = counted; row < size; row++) {
+                    int length = column.length(row);
+                    stringsBefore[row + 1] += length;
+                    total += length;
+                }
+                keyBytes += place == layout.sortPlace() ? total : 0;
+            }
+        }
+        for (int row = counted; row < size; row++) {
+            stringsBefore[row + 1] += stringsBefore[row];
+        }
+        counted = size;
+    }
+
+    /** The value that an entry is sorted by first. */
+    Value value(int row) {
+        ColumnBuffer values = column(layout.sortPlace());
+        return values.isLong()
+                ? new Value.OfLong(values.numbers()[row])
+                : new Value.OfBytes(
+                        Arrays.copyOfRange(values.data(), values.start(row), values.start(row) + values.length(row)));
+    }
+
+    boolean haveOneValue(int row, int other) {
+        return same(column(layout.sortPlace()), row, other);
+    }
+
+    /**
+     * The entries in their order, in which those that sort alike keep theirs. Of equal links it has one.
+     *
+     * <p>A parent's children are mostly neighbours, so only the first of each such stretch is sorted.
+     */
+    int[] order() {
+        List<ColumnBuffer> sorted =
+                layout.sortPlaces().stream().map(this::column).toList();
+        ColumnBuffer first = sorted.getFirst();
+        ColumnBuffer last = sorted.getLast();
+        int[] starts = new int[size() + 1];
+        int stretches = 0;
+        for (int row = 0; row < size(); row++) {
+            if (row == 0 || !same(first, row, row - 1) || !same(last, row, row - 1)) {
+                starts[stretches++] = row;
+            }
+        }
+        starts[stretches] = size();
+        List<ColumnVector> heads = new ArrayList<>();
+        for (ColumnBuffer column : sorted) {
+            var head = new ColumnBuffer(column.isLong());
+            head.append(column, starts, 0, stretches);
+            heads.add(head.copy());
+        }
+        Keys keys = layout.keys(heads);
+        int[] byKey = KeyOrder.sort(keys);
+        if (layout.isSet()) {
+            return IntStream.range(0, stretches)
+                    .filter(at -> at == 0 || keys.compare(byKey[at - 1], keys, byKey[at]) != 0)
+                    .map(at -> starts[byKey[at]])
+                    .toArray();
+        }
+        int[] order = new int[size()];
+        int at = 0;
+        for (int stretch : byKey) {
+            for (int row = starts[stretch]; row < starts[stretch + 1]; row++) {
+                order[at++] = row;
+            }
+        }
+        return order;
+    }
+
+    private static boolean same(ColumnBuffer column, int row, int other) {
+        if (column.isLong()) {
+            return column.numbers()[row] == column.numbers()[other];
+        }
+        int length = column.length(row);
+        return length == column.length(other)
+                && Words.equal(column.data(), column.start(row), column.data(), column.start(other), length);
+    }
+}
