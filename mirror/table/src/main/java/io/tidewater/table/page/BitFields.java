@@ -63,15 +63,15 @@ final class BitFields {
             for (; done < count - 3; done += 4) {
                 long word = get(bytes, start, done * width, -1);
                 into[at + done] = base + (word & mask);
-                into[at + done + 1] = base + (word >>> width & mask);
-                into[at + done + 2] = base + (word >>> 2 * width & mask);
-                into[at + done + 3] = base + (word >>> 3 * width & mask);
+                into[at + done + 1] = base + ((word >>> width) & mask);
+                into[at + done + 2] = base + ((word >>> (2 * width)) & mask);
+                into[at + done + 3] = base + ((word >>> (3 * width)) & mask);
             }
         } else if (width <= MOST_UNALIGNED_BITS / 2) {
             for (; done < count - 1; done += 2) {
                 long word = get(bytes, start, done * width, -1);
                 into[at + done] = base + (word & mask);
-                into[at + done + 1] = base + (word >>> width & mask);
+                into[at + done + 1] = base + ((word >>> width) & mask);
             }
         }
         for (; done < count; done++) {

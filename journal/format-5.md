@@ -1,0 +1,57 @@
+# Format 5
+
+## The problem
+
+Four things need a change of the stored format: packed pages, strays, several sources, and the past of tables. Each change of format costs an ordered upgrade, and code that reads the older one for ever.
+So all four share one number, and are designed together here. The first two are built. The rest of this page is a design, made by reading the code, and nothing in it has been measured.
+
+Until it is released, format 5 may change in place. Formats 1 to 4 each have a stored cluster that every build must open, and 0.5.1's was added for this.
+
+## What is in it
+
+| | where | an older bucket |
+|---|---|---|
+| [Packed pages](packed-pages.md), sorted by a hash of the tenant | A run says that it is packed, and names its dictionaries. | Its runs are read as they are, while apply builds them again. |
+| Strays | A part of each child's index in the state, and a change that edits it. | Its runs are not vouched for, so readers search their links. |
+
+## Room for several sources
+
+Only the metalog and the names of things know the source. Snapshots, masks, apply and the order of reads go by one position, and keep doing so.
+
+| | format 5 | a mirror with one source |
+|---|---|---|
+| Cursors | An entry's payload goes on after the voided objects, with a list of further sources. Each has its name, its cursor, and the time as of which it is fresh. A source that is down repeats its last. | The list is left out, so the payload is that of format 4. |
+| Positions | While there are further sources, capture numbers the commits as it cuts a batch, going on from the last position. The cursors then say which log addresses a position stands for. | They stay its log addresses, so no reader's saved position changes when a second source is added. |
+| Freshness | The head's time is the least of all sources that serve. `max_staleness` takes those of the sources that a query reads from the list. | As now. |
+| Table ids | Each source gets a range, noted in the database's attributes. | Its ids stay. |
+| Attributes, and the keys under `postgres/` and `source-access/` | Those of a further source have its name in front. | They have none, as now. |
+| Shards | Each shard's table is a stored table, with an attribute that names the shard. The plan unites them. | |
+
+The cursor of the source without a name stays where it is. Moving it into the list would be tidier, but then every entry would have two layouts, for no gain.
+
+## Room for the past
+
+History needs, for each row that has gone, the positions at which it came and went. Neither is in the tables today: compaction drops `_position`, and a change that deletes rows has no position.
+
+| option | cost | |
+|---|---|---|
+| A position for each deleted row, in the state | 8 bytes for each of 200,000 rows a second at the peak, in every node's heap until compaction. | No. |
+| Keep the feed for 400 days, and replay it | A read of the past would deduplicate a year of changes. | No. |
+| **Apply writes a small file of endings** for a table with history: file, row, position, time and cause, for the rows that a round deletes. The state names it beside the file's deletes. | One more range of a pack for each round, and only for such tables. | Yes. |
+
+For such a table, compaction keeps `_position` and `_commit_time`, and moves each dead row with its ending into a **history file**. A truncation, a dropped partition or a new copy retires whole files, with one ending for all their rows.
+The state then needs three more changes, whose tags follow those of strays: endings added, history file added and history file removed. A checkpoint gets one more section at its end, as it did in every earlier format.
+A table's history begins at a position, which is an attribute, so an older bucket simply has none.
+
+Tables of the mirror's own need no change of the logs. Their files are named in the `views/` chain, whose entries are JSON.
+
+## Large values that an update leaves out
+
+A segment gets one more optional column, with a bit for each of the table's columns that says "unchanged". A segment without it has none, so older ones read as before.
+
+## Upgrading
+
+Query nodes go first, since they read both formats, then capture, then apply. An older apply node stops at capture's first entry of format 5, and `live` goes on meanwhile.
+
+An upgrade under traffic is now promised only from 0.5.1. That removed three rules by which query nodes held back while one of 0.2.0, 0.3.0 or 0.4.0 might be serving,
+and the built-in source's search for nodes of 0.5.0. What older releases *stored* is still read.
