@@ -3,9 +3,11 @@ package io.tidewater.apply;
 import com.google.common.collect.Collections2;
 import io.tidewater.apply.commit.Committer;
 import io.tidewater.apply.commit.Refounder;
+import io.tidewater.apply.keys.ColumnCache;
 import io.tidewater.apply.keys.KeyCache;
 import io.tidewater.apply.keys.KeyDisk;
 import io.tidewater.apply.keys.KeyStocker;
+import io.tidewater.apply.strays.RoundWatch;
 import io.tidewater.apply.work.MeteredStore;
 import io.tidewater.apply.work.Pace;
 import io.tidewater.apply.work.Workbench;
@@ -72,6 +74,7 @@ public final class ApplyWorker {
     private final KeyDisk keyDisk;
     private final KeyStocker stocker;
     private final KeyCache keys;
+    private final ColumnCache columns;
     private final DeleteVectors vectors;
     private final JobDuties jobs;
     private final Refounder refounder;
@@ -93,6 +96,7 @@ public final class ApplyWorker {
         bench = new Workbench(environment, metered, options.limits());
         versions = new VersionReader(environment, store, options.mirror());
         keys = new KeyCache(bench, keyDisk);
+        columns = new ColumnCache(bench, keyDisk);
         stocker = new KeyStocker(bench, keyDisk);
         vectors = new DeleteVectors(environment, metered, options.limits().keyCacheBytes() / 4);
         jobs = new JobDuties(bench, options.name(), keys, vectors, this::state);
@@ -164,7 +168,8 @@ public final class ApplyWorker {
 
     /** Like a duty, but nothing depends on it, so its failure is no problem of the mirror's. */
     Duration stockKeys() {
-        return stocker.step(state());
+        MirrorState state = state();
+        return stocker.step(state, RoundWatch.ancestorsIn(state));
     }
 
     public MirrorState state() {
@@ -252,7 +257,8 @@ public final class ApplyWorker {
                 || state.version().value() == 0
                 || (!loaded && state.committer().equals(options.name()))) {
             duties = Committer.takeOver(bench, options.name(), versions)
-                    .map(committer -> new CommitterDuties(bench, options, committer, versions.chain(), keys, vectors));
+                    .map(committer ->
+                            new CommitterDuties(bench, options, committer, versions.chain(), keys, columns, vectors));
             duties.ifPresent(_ -> LOG.info(
                     "Committing as epoch {}, from position {}",
                     state.epoch().value() + 1,

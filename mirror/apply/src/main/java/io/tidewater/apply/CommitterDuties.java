@@ -18,7 +18,10 @@ import io.tidewater.apply.indexes.IndexChooser;
 import io.tidewater.apply.indexes.LargeBuilds;
 import io.tidewater.apply.indexes.RunJobs;
 import io.tidewater.apply.indexes.SmallBuilds;
+import io.tidewater.apply.keys.ColumnCache;
 import io.tidewater.apply.keys.KeyCache;
+import io.tidewater.apply.strays.StrayBook;
+import io.tidewater.apply.strays.StrayKeeper;
 import io.tidewater.apply.tables.Applier;
 import io.tidewater.apply.tables.KeyIndexer;
 import io.tidewater.apply.tables.TargetCompactor;
@@ -54,6 +57,7 @@ final class CommitterDuties {
     private final IndexChooser chooser;
     private final SmallBuilds smallBuilds;
     private final LargeBuilds largeBuilds;
+    private final StrayKeeper strayKeeper;
     private final Duration requestsPause;
     private final Duration timePerRun;
     private final Checkpointer checkpointer;
@@ -72,6 +76,7 @@ final class CommitterDuties {
             Committer committer,
             Chain versions,
             KeyCache keys,
+            ColumnCache columns,
             DeleteVectors vectors) {
         this.committer = committer;
         headway = new Headway(bench.environment());
@@ -80,14 +85,17 @@ final class CommitterDuties {
         this.bench = bench;
         control = new ApplyControl(bench.environment(), bench.store(), options.mirror());
         changes = new ChangeCompactor(bench, committer, merger, metalog, options.interval());
-        applier = new Applier(bench, committer, keys, vectors);
-        var purge = new Purge(committer, options.limits(), options.purgeWithin());
+        var strays = new StrayBook(options.limits());
+        committer.amendWith(strays::amend);
+        strayKeeper = new StrayKeeper(bench, committer, strays, columns, vectors);
+        applier = new Applier(bench, committer, keys, columns, vectors, strays);
+        var purge = new Purge(committer, options.limits(), options.purgeWithin(), strayKeeper::needsNewLabels);
         tables = new TargetCompactor(bench, committer, applier, keys, vectors, purge);
         feeds = new FeedCompactor(bench, committer, merger, options.changesRetention());
         pager = new FeedPager(bench, committer, options.changesRetention());
         indexer = new KeyIndexer(bench, committer, keys, vectors, purge, options.interval());
         chooser = new IndexChooser(bench, committer, options.indexBudget());
-        var runJobs = new RunJobs(options.limits(), committer, purge);
+        var runJobs = new RunJobs(options.limits(), committer, purge, strays);
         smallBuilds = new SmallBuilds(bench, committer, vectors, runJobs);
         largeBuilds = new LargeBuilds(bench, committer, runJobs);
         requestsPause = Comparators.min(Duration.ofSeconds(2), Comparators.max(POLL, options.interval()));
@@ -147,6 +155,7 @@ final class CommitterDuties {
             }
             case RUN_INDEX_JOBS -> largeBuilds.hasPostedJobs() ? jobs.index(true) : POLL.dividedBy(3);
             case RUN_MORE_INDEX_JOBS -> POLL;
+            case KEEP_STRAYS -> strayKeeper.step();
             case BEAT_FOR_JOBS -> jobs.beat();
             case CHECKPOINT -> checkpointer.step();
             case OBEY -> obey();

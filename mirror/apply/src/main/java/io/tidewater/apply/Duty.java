@@ -18,6 +18,7 @@ public enum Duty {
     RUN_INDEX_JOBS("write runs of indexes"),
     /** On a standby, which has the memory for two such jobs. */
     RUN_MORE_INDEX_JOBS("write further runs of indexes"),
+    KEEP_STRAYS("look for children that lie under another tenant"),
     BEAT_FOR_JOBS("show that its jobs go on"),
     CHECKPOINT("write a checkpoint"),
     /** Takes up requests to pause and resume. */

@@ -19,6 +19,7 @@ public final class Campaign {
             long childrenFound,
             long expiredPages,
             long indexJobs,
+            long strays,
             List<AssertionError> failures) {}
 
     private Campaign() {}
@@ -63,6 +64,7 @@ public final class Campaign {
                 outcomes.stream().mapToLong(Simulation.Outcome::childrenFound).sum(),
                 outcomes.stream().mapToLong(Simulation.Outcome::expiredPages).sum(),
                 outcomes.stream().mapToLong(Simulation.Outcome::indexJobs).sum(),
+                outcomes.stream().mapToLong(Simulation.Outcome::strays).sum(),
                 List.copyOf(failures));
     }
 }

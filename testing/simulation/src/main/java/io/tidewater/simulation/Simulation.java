@@ -53,7 +53,8 @@ public final class Simulation {
             long indexedScans,
             long childrenFound,
             long expiredPages,
-            long indexJobs) {}
+            long indexJobs,
+            long strays) {}
 
     private final RandomGenerator random;
     private final RunPlan plan;
@@ -98,7 +99,8 @@ public final class Simulation {
                 simulation.analysts.indexedScans(),
                 simulation.analysts.childrenFound(),
                 simulation.ledger.expiredPages(),
-                simulation.ledger.indexJobs());
+                simulation.ledger.indexJobs(),
+                simulation.ledger.strays());
     }
 
     private void play() {

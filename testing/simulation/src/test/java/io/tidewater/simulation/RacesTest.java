@@ -324,7 +324,7 @@ class RacesTest {
             stage.write(10 + round);
             stage.catchUp(capture, first);
         }
-        stage.runUntil(() -> !keysEndingIn("job4").isEmpty(), first);
+        stage.runUntil(() -> !keysEndingIn("job5").isEmpty(), first);
     }
 
     private List<String> keysEndingIn(String suffix) {

@@ -24,6 +24,7 @@ class SimulationTest {
         assertThat(result.childrenFound()).isGreaterThan(SEEDS);
         assertThat(result.expiredPages()).isGreaterThan(SEEDS);
         assertThat(result.indexJobs()).isGreaterThan(SEEDS / 10);
+        assertThat(result.strays()).isGreaterThan(SEEDS);
     }
 
     @ParameterizedTest

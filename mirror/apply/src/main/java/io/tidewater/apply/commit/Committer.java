@@ -19,6 +19,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 
 /**
@@ -42,6 +43,7 @@ public final class Committer {
     private final AtomicLong indexedRows = new AtomicLong();
     private volatile MirrorState state;
     private volatile boolean leads = true;
+    private volatile BiFunction<MirrorState, List<Change>, List<Change>> amendment = (_, changes) -> changes;
 
     private Committer(Workbench bench, String name, ChainWriter writer, MirrorState state) {
         this.environment = bench.environment();
@@ -66,6 +68,11 @@ public final class Committer {
 
     public MirrorState state() {
         return state;
+    }
+
+    /** From now on this has the last word on each entry's changes, under the terms of {@link #commit}. */
+    public void amendWith(BiFunction<MirrorState, List<Change>, List<Change>> newAmendment) {
+        amendment = newAmendment;
     }
 
     /** False once it is known that another node has taken over. */
@@ -125,7 +132,7 @@ public final class Committer {
     public boolean commit(Function<MirrorState, List<Change>> changes) {
         return turn.take(() -> {
             List<Change> decided = changes.apply(state);
-            return !decided.isEmpty() && append(state.checkpoint(), decided);
+            return !decided.isEmpty() && append(state.checkpoint(), amendment.apply(state, decided));
         });
     }
 

@@ -10,6 +10,7 @@ import io.tidewater.table.state.TargetFile;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -22,8 +23,11 @@ public final class Purge {
     private final Committer committer;
     private final Limits limits;
     private final long dueMillis;
+    private final Predicate<IndexRun> needsNewLabels;
 
-    public Purge(Committer committer, Limits limits, Duration within) {
+    /** @param needsNewLabels the runs of children that are due sooner, for the sake of their strays */
+    public Purge(Committer committer, Limits limits, Duration within, Predicate<IndexRun> needsNewLabels) {
+        this.needsNewLabels = needsNewLabels;
         this.committer = committer;
         this.limits = limits;
         dueMillis = within.toMillis() / 3;
@@ -47,7 +51,7 @@ public final class Purge {
     public boolean isDue(TableState table, IndexRun run) {
         return run.links().isEmpty()
                 ? isDue(table, run.fileIds(), run.objects())
-                : committer.clockMillis() - run.labelled().millis() >= dueMillis;
+                : committer.clockMillis() - run.labelled().millis() >= dueMillis || needsNewLabels.test(run);
     }
 
     private static boolean holdsDroppedColumn(TableSchema table, TargetFile file) {

@@ -16,10 +16,13 @@ import io.tidewater.table.state.MirrorState;
 import io.tidewater.table.state.TableState;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -70,6 +73,9 @@ public final class IndexChooser {
     /** By table, its rows when its indexes were last judged. */
     private final Map<Integer, Long> judgedRows = new HashMap<>();
 
+    /** The ids of the indexes by value that were found to be rightly so. */
+    private final Set<Long> judgedOrders = new HashSet<>();
+
     private Policies policies = new Policies(Attributes.NONE, List.of(), List.of());
 
     /** @param budgetFactor of the tables' bytes, for the indexes that no user asked for */
@@ -89,6 +95,7 @@ public final class IndexChooser {
         takeUpRequests();
         followPolicies();
         dropOutgrown();
+        sortByTenant();
         committer.commit(CommandedIndexes::followColumns);
         committer.commit(now -> PlacedIndex.all(now)
                 .filter(placed -> isUseless(now, placed))
@@ -188,6 +195,28 @@ public final class IndexChooser {
                         .forEach(this::drop);
             }
         }
+    }
+
+    /** The index by value serves until its successor covers as much. */
+    private void sortByTenant() {
+        List<PlacedIndex> byValue = PlacedIndex.all(committer.state())
+                .filter(placed -> !placed.definition().byTenant()
+                        && !placed.definition().commanded()
+                        && !placed.isSuperseded()
+                        && !placed.table().files().isEmpty())
+                .toList();
+        judgedOrders.retainAll(
+                byValue.stream().map(placed -> placed.index().id()).collect(Collectors.toSet()));
+        byValue.stream()
+                .filter(placed -> !judgedOrders.contains(placed.index().id()))
+                .limit(POLICIES_AT_ONCE)
+                .toList()
+                .forEach(placed -> {
+                    if (designer.belongsByTenant(placed)) {
+                        define(placed.table(), placed.definition().sortedByTenant());
+                    }
+                    judgedOrders.add(placed.index().id());
+                });
     }
 
     private void drop(PlacedIndex index) {

@@ -7,6 +7,7 @@ import io.tidewater.table.schema.TableSchema;
 import io.tidewater.table.state.Ancestor;
 import io.tidewater.table.state.IndexDefinition;
 import io.tidewater.table.state.IndexDefinition.Origin;
+import io.tidewater.table.state.Labels;
 import io.tidewater.table.state.MirrorState;
 import io.tidewater.table.state.TableState;
 import java.util.ArrayList;
@@ -92,6 +93,11 @@ record IndexDesigner(Workbench bench, IndexBudget budget, IndexPrices prices) {
                 state,
                 other -> !(other.answers(request) && existing.contains(other.definition()))
                         && (!forPolicy || other.definition().origin() == Origin.POLICY));
+        boolean byTenant = !ancestors.isEmpty()
+                || (Labels.hasCodes(column.type())
+                        && (forPolicy
+                                || variety.repeats()
+                                || former.filter(IndexDefinition::byTenant).isPresent()));
         return choices.stream()
                 .map(columns -> held(schema, column.id(), columns))
                 .filter(held -> held.size() <= mostColumns && sample.estimatedBytes(held) <= room)
@@ -101,10 +107,25 @@ record IndexDesigner(Workbench bench, IndexBudget budget, IndexPrices prices) {
                         0,
                         column.id(),
                         ancestors,
+                        byTenant,
                         order.stream().filter(held::contains).findFirst(),
                         held,
                         forPolicy ? Origin.POLICY : Origin.QUERIES,
                         0));
+    }
+
+    /** Whether an index that is sorted by value would be sorted by tenant today, as those of format 4 are not. */
+    boolean belongsByTenant(PlacedIndex placed) {
+        IndexDefinition index = placed.definition();
+        return placed.table()
+                .schema()
+                .column(index.columnId())
+                .filter(column -> Labels.hasCodes(column.type())
+                        && (index.origin() == Origin.POLICY
+                                || IndexSample.take(bench, placed.table(), column)
+                                        .variety(column)
+                                        .repeats()))
+                .isPresent();
     }
 
     boolean isLarge(long rows) {

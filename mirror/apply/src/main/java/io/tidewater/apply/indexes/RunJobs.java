@@ -3,6 +3,7 @@ package io.tidewater.apply.indexes;
 import io.tidewater.apply.commit.Committer;
 import io.tidewater.apply.commit.Purge;
 import io.tidewater.apply.indexes.RunPlanner.Job;
+import io.tidewater.apply.strays.StrayBook;
 import io.tidewater.apply.work.Limits;
 import io.tidewater.table.state.Change;
 import io.tidewater.table.state.IndexRun;
@@ -36,15 +37,17 @@ public final class RunJobs {
     private final Limits limits;
     private final Committer committer;
     private final Purge purge;
+    private final StrayBook strays;
     /** The files that an index leaves out, and that queries scan. A new committer finds them again. */
     private final Set<IndexedFile> refused = ConcurrentHashMap.newKeySet();
 
     private final Set<IndexedFile> busy = new HashSet<>();
 
-    public RunJobs(Limits limits, Committer committer, Purge purge) {
+    public RunJobs(Limits limits, Committer committer, Purge purge, StrayBook strays) {
         this.limits = limits;
         this.committer = committer;
         this.purge = purge;
+        this.strays = strays;
     }
 
     /** The caller must release each, once the state has its result or it has given up. */
@@ -75,6 +78,9 @@ public final class RunJobs {
         PlacedIndex index = PlacedIndex.find(now, job.tableId(), job.indexId()).orElse(null);
         if (index == null) {
             return Stream.empty();
+        }
+        if (!job.readsFiles() && result instanceof IndexTask.Written(IndexRun merged)) {
+            strays.noteMerge(merged);
         }
         return switch (result) {
             case IndexTask.Written(IndexRun run) -> publish(now, job, List.of(run));

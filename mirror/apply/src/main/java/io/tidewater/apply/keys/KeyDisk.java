@@ -8,6 +8,7 @@ import io.tidewater.table.codec.ByteInput;
 import io.tidewater.table.codec.ByteOutput;
 import io.tidewater.table.codec.CorruptDataException;
 import io.tidewater.table.parquet.DataFile;
+import io.tidewater.table.schema.Column;
 import io.tidewater.table.state.Extent;
 import java.io.IOException;
 import java.io.RandomAccessFile;
@@ -19,6 +20,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -37,14 +39,18 @@ public final class KeyDisk {
     private static final Logger LOG = LoggerFactory.getLogger(KeyDisk.class);
     private static final int FASTEST = 1;
 
-    /** What the pieces are of: a file at an offset of an object, or the object of a key run. */
-    record Owner(String object, long offset) {
+    /** What the pieces are of: the keys or another column of a file at an offset of an object, or the object of a key run. */
+    record Owner(String object, long offset, OptionalInt columnId) {
         static Owner of(DataFile file) {
-            return new Owner(file.object(), file.offset());
+            return new Owner(file.object(), file.offset(), OptionalInt.empty());
+        }
+
+        static Owner of(DataFile file, Column column) {
+            return new Owner(file.object(), file.offset(), OptionalInt.of(column.id()));
         }
 
         static Owner ofKeyRun(Extent within) {
-            return new Owner(within.object(), 0);
+            return new Owner(within.object(), 0, OptionalInt.empty());
         }
     }
 

@@ -7,7 +7,9 @@ import io.tidewater.table.parquet.DataFile;
 import io.tidewater.table.parquet.FileIndex;
 import io.tidewater.table.parquet.MissingFileException;
 import io.tidewater.table.parquet.RowGroup;
+import io.tidewater.table.schema.Column;
 import io.tidewater.table.schema.TableSchema;
+import io.tidewater.table.state.Ancestor;
 import io.tidewater.table.state.Extent;
 import io.tidewater.table.state.KeyRun;
 import io.tidewater.table.state.MirrorState;
@@ -25,8 +27,8 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /**
- * Brings the keys of old files to the node's disk ahead of need, so that an update of an old row costs no request. A
- * standby does it too, and so takes over warm.
+ * Brings the keys of old files to the node's disk ahead of need, and the tenants of those rows that have children, so that an
+ * update of an old row costs no request. A standby does it too, and so takes over warm.
  */
 public final class KeyStocker {
     /** The number of a file's index among its pieces. Each row group's is its own. */
@@ -46,14 +48,28 @@ public final class KeyStocker {
         this.disk = disk;
     }
 
-    /** Returns how long to wait before the next step. */
-    public Duration step(MirrorState state) {
+    /**
+     * Returns how long to wait before the next step.
+     *
+     * @param ancestors those whose replaced rows apply compares with their successors
+     */
+    public Duration step(MirrorState state, List<Ancestor> ancestors) {
         Map<KeyDisk.Owner, Runnable> wanted = new LinkedHashMap<>();
         long oldEnough = state.applied().head().commitTimeMicros() - YOUNG_MICROS;
         for (TableState table : state.tables().values()) {
-            // A table that is only inserted into is never searched.
-            if (table.files().values().stream().anyMatch(file -> file.deletes().count() > 0)) {
+            if (isSearched(table)) {
                 list(table, oldEnough, wanted);
+            }
+        }
+        for (Ancestor ancestor : ancestors) {
+            TableState table = state.table(ancestor.tableId());
+            Column next = table.schema().column(ancestor.nextColumnId()).orElseThrow();
+            for (TargetFile target : isSearched(table) ? table.files().values() : List.<TargetFile>of()) {
+                if (target.lineage().firstCommitMicros() <= oldEnough) {
+                    wanted.put(
+                            KeyDisk.Owner.of(target.file(), next),
+                            () -> ColumnCache.stock(bench, disk, target.file(), next));
+                }
             }
         }
         disk.retain(wanted.keySet());
@@ -76,6 +92,11 @@ public final class KeyStocker {
             return stock;
         });
         return missing.size() == AT_ONCE ? Duration.ZERO : REST;
+    }
+
+    /** A table that is only inserted into is never searched. */
+    private static boolean isSearched(TableState table) {
+        return table.files().values().stream().anyMatch(file -> file.deletes().count() > 0);
     }
 
     private void list(TableState table, long oldEnough, Map<KeyDisk.Owner, Runnable> wanted) {

@@ -23,7 +23,9 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.function.IntToLongFunction;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
@@ -43,12 +45,15 @@ public final class RowFinder {
     /** The keys in some rows of a file, to be found in the files whose ids are below {@code beforeId}. */
     public record Sought(DataFile file, RoaringBitmap rows, long beforeId) {}
 
-    private record Probes(KeySpans keys, long beforeId) {}
+    /** Consecutive rows of a target file that have the keys of consecutive rows of a sought one. They may be deleted. */
+    public record Match(long fileId, int row, DataFile sought, int soughtRow, int count) {}
+
+    private record Probes(DataFile file, KeySpans keys, long beforeId) {}
 
     /** Consecutive rows of a file that have the keys in consecutive rows of the probes with this index. */
     private record Hit(long fileId, int row, int probes, int probeRow, int count) {}
 
-    /** The rows that a search has found, by file id. Only a search that goes on to key runs needs each hit. */
+    /** The rows that a search has found, by file id. Only one that goes on to key runs, or is watched, needs each hit. */
     private final class Findings {
         final Map<Long, RoaringBitmap> rows;
         final List<Hit> hits = new ArrayList<>();
@@ -59,7 +64,7 @@ public final class RowFinder {
 
         void add(Hit hit) {
             rowsOf(hit.fileId()).add(hit.row(), (long) hit.row() + hit.count());
-            if (!directory.keyRuns().isEmpty()) {
+            if (watcher.isPresent() || !directory.keyRuns().isEmpty()) {
                 hits.add(hit);
             }
         }
@@ -80,6 +85,7 @@ public final class RowFinder {
     private final TableSchema table;
     private final NavigableMap<Long, TargetFile> files;
     private final FileDirectory directory;
+    private Optional<Consumer<List<Match>>> watcher = Optional.empty();
 
     public RowFinder(
             Workbench bench,
@@ -94,6 +100,12 @@ public final class RowFinder {
         this.table = table;
         this.files = files;
         this.directory = directory;
+    }
+
+    /** The watcher, if there is one, is given all that it finds, a part at a time. */
+    public RowFinder watchedBy(Optional<Consumer<List<Match>>> newWatcher) {
+        watcher = newWatcher;
+        return this;
     }
 
     /** Adds the live rows that have these keys, and perhaps deleted ones, to {@code found}, by file id. */
@@ -111,7 +123,7 @@ public final class RowFinder {
                 parts.add(all.next().select(source.rows(), true));
                 bytes += parts.getLast().retainedBytes();
                 if (bytes >= budget || !all.hasNext()) {
-                    batch.add(new Probes(KeySpans.concat(parts), source.beforeId()));
+                    batch.add(new Probes(source.file(), KeySpans.concat(parts), source.beforeId()));
                     parts.clear();
                 }
                 if (bytes >= budget) {
@@ -129,6 +141,7 @@ public final class RowFinder {
     private void search(List<Probes> batch, Map<Long, RoaringBitmap> found) {
         Findings findings = new Findings(found);
         searchFiles(batch, findings);
+        report(batch, findings.hits);
         List<Probes> missing = batch;
         for (KeyRun run : directory.keyRuns()) {
             missing = withoutLive(missing, findings.hits);
@@ -138,7 +151,15 @@ public final class RowFinder {
             } catch (MissingFileException | CorruptDataException e) {
                 throw new UnreadableRunException(table.id(), run.id(), e);
             }
+            report(batch, findings.hits);
         }
+    }
+
+    private void report(List<Probes> batch, List<Hit> hits) {
+        watcher.ifPresent(it -> it.accept(Lists.transform(
+                hits,
+                hit -> new Match(
+                        hit.fileId(), hit.row(), batch.get(hit.probes()).file(), hit.probeRow(), hit.count()))));
     }
 
     private void searchFiles(List<Probes> batch, Findings findings) {
@@ -209,6 +230,7 @@ public final class RowFinder {
         }
         return IntStream.range(0, batch.size())
                 .mapToObj(i -> new Probes(
+                        batch.get(i).file(),
                         batch.get(i).keys().select(settled.get(i), false),
                         batch.get(i).beforeId()))
                 .toList();

@@ -11,10 +11,14 @@ import io.tidewater.apply.changes.SegmentMerger;
 import io.tidewater.apply.commit.Committer;
 import io.tidewater.apply.commit.Staging;
 import io.tidewater.apply.indexes.CommandedIndexes;
+import io.tidewater.apply.keys.ColumnCache;
 import io.tidewater.apply.keys.FileDirectory;
 import io.tidewater.apply.keys.KeyCache;
+import io.tidewater.apply.keys.PrefixFinder;
 import io.tidewater.apply.keys.RowFinder;
 import io.tidewater.apply.keys.UnreadableRunException;
+import io.tidewater.apply.strays.RoundWatch;
+import io.tidewater.apply.strays.StrayBook;
 import io.tidewater.apply.work.Masks;
 import io.tidewater.apply.work.Outputs;
 import io.tidewater.apply.work.Pace;
@@ -29,6 +33,7 @@ import io.tidewater.table.metalog.Truncation;
 import io.tidewater.table.parquet.DataFile;
 import io.tidewater.table.parquet.MissingFileException;
 import io.tidewater.table.schema.TableSchema;
+import io.tidewater.table.schema.Value;
 import io.tidewater.table.state.Change;
 import io.tidewater.table.state.DeleteVectors;
 import io.tidewater.table.state.Deletes;
@@ -40,9 +45,11 @@ import io.tidewater.table.state.TargetFile;
 import io.tidewater.table.vector.Mask;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.IdentityHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -66,17 +73,27 @@ public final class Applier {
     private final Workbench bench;
     private final Committer committer;
     private final KeyCache keys;
+    private final ColumnCache columns;
     private final DeleteVectors vectors;
+    private final StrayBook strays;
     private final Turn turn;
     private final Pace storeDeletes;
     private final Map<Integer, FileDirectory> directories = new ConcurrentHashMap<>();
     private final Set<FileName> touched = new LinkedHashSet<>();
 
-    public Applier(Workbench bench, Committer committer, KeyCache keys, DeleteVectors vectors) {
+    public Applier(
+            Workbench bench,
+            Committer committer,
+            KeyCache keys,
+            ColumnCache columns,
+            DeleteVectors vectors,
+            StrayBook strays) {
         this.bench = bench;
         this.committer = committer;
         this.keys = keys;
+        this.columns = columns;
         this.vectors = vectors;
+        this.strays = strays;
         turn = new Turn(bench);
         storeDeletes = new Pace(bench.environment(), STORE_DELETES_EVERY);
     }
@@ -139,8 +156,10 @@ public final class Applier {
     }
 
     private boolean applyRound(MirrorState state, List<Span> spans) {
+        var watch = new RoundWatch(bench, columns, vectors, state);
         List<TableEdit> edits =
-                bench.compute(Schemas.after(state, spans).stretches(spans), stretch -> apply(state, stretch));
+                bench.compute(Schemas.after(state, spans).stretches(spans), stretch -> apply(state, stretch, watch));
+        watch.finish((table, values) -> liveKeys(state, edits, table, values));
         // While apply was paused, however briefly, these spans may have been merged into others.
         return commit(now -> now.paused()
                         || !spans.stream()
@@ -151,19 +170,37 @@ public final class Applier {
                                 Stream.of(new Change.Applied(
                                         spans.getLast().end().batch().value())),
                                 TableEdit.changes(edits, now.nextFileId()).stream(),
-                                CommandedIndexes.carriedOver(now, spans))
+                                CommandedIndexes.carriedOver(now, spans),
+                                strays.afterRound(now, spans, watch).stream())
                         .toList());
     }
 
-    private TableEdit apply(MirrorState state, SegmentMerger.Stretch stretch) {
+    private Set<Value> liveKeys(MirrorState state, List<TableEdit> edits, TableSchema table, List<Value> values) {
+        NavigableMap<Long, TargetFile> files = edits.stream()
+                .filter(edit -> edit.tableId() == table.id())
+                .findFirst()
+                .map(TableEdit::filesAfter)
+                .orElse(state.table(table.id()).files());
+        return new PrefixFinder(bench, keys, table, files, values).live(directory(state, table.id()), vectors);
+    }
+
+    private FileDirectory directory(MirrorState state, int tableId) {
+        FileDirectory directory = directories.computeIfAbsent(tableId, _ -> new FileDirectory(bench.limits()));
+        Optional.ofNullable(state.tables().get(tableId)).ifPresent(directory::follow);
+        return directory;
+    }
+
+    private TableEdit apply(MirrorState state, SegmentMerger.Stretch stretch, RoundWatch watch) {
         TableSchema table = stretch.table();
         TableEdit edit = new TableEdit(state, table.id(), vectors);
         List<RowFinder.Sought> sought = new ArrayList<>();
+        IdentityHashMap<DataFile, Mask> dead = new IdentityHashMap<>();
         for (Step step : stretch.steps()) {
             switch (step) {
                 case Truncation _ -> {
                     edit.files().keySet().forEach(edit::remove);
                     sought.clear();
+                    watch.truncates(table.id());
                 }
                 case Segment segment -> {
                     DataFile file = segment.file();
@@ -172,13 +209,16 @@ public final class Applier {
                         sought.add(new RowFinder.Sought(
                                 file, RoaringBitmap.flip(outline.fresh().bitmap(), 0L, file.rows()), edit.nextId()));
                     }
+                    dead.put(file, outline.dead());
                     edit.add(file, outline.dead(), Lineage.of(segment));
                 }
             }
         }
-        FileDirectory directory = directories.computeIfAbsent(table.id(), _ -> new FileDirectory(bench.limits()));
-        Optional.ofNullable(state.tables().get(table.id())).ifPresent(directory::follow);
-        new RowFinder(bench, keys, vectors, table, edit.files(), directory).find(sought, edit.hidden());
+        if (!sought.isEmpty()) {
+            new RowFinder(bench, keys, vectors, table, edit.files(), directory(state, table.id()))
+                    .watchedBy(watch.replaces(table, edit.files(), file -> requireNonNull(dead.get(file))))
+                    .find(sought, edit.hidden());
+        }
         return edit.settle(bench);
     }
 

@@ -47,6 +47,20 @@ final class TableEdit {
         return files;
     }
 
+    int tableId() {
+        return tableId;
+    }
+
+    /** The files of a settled edit, with all their deletes. */
+    NavigableMap<Long, TargetFile> filesAfter() {
+        TreePMap<Long, TargetFile> after = files;
+        for (Map.Entry<Long, Mask> rows : deleted.entrySet()) {
+            TargetFile file = requireNonNull(files.get(rows.getKey()));
+            after = after.plus(file.id(), file.with(file.deletes().plus(rows.getValue())));
+        }
+        return after;
+    }
+
     /** Above the id of every file so far. */
     long nextId() {
         return nextId;

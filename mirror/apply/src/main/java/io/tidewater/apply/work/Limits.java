@@ -95,6 +95,21 @@ public record Limits(
         return Math.ceilDiv(roundRows, 24);
     }
 
+    /** How many strays the state lists for one index, and how many ancestors it doubts. Each takes up to 18 bytes there. */
+    public int strays() {
+        return Math.clamp(sliceRows() / 16, 8, 1 << 16);
+    }
+
+    /** How many departed ancestors a round collects, and the committer remembers for one index. Each takes up to 100 bytes. */
+    public int departures() {
+        return (int) Math.max(4L * strays(), taskBytes / 128);
+    }
+
+    /** So many replaced rows are compared with their successors at once. */
+    public long comparedRows() {
+        return taskBytes / 256;
+    }
+
     /** Runs of files larger than this are not merged again. Key runs stand in for that. */
     public long largestRunBytes() {
         return (long) fileBytes * fanIn;

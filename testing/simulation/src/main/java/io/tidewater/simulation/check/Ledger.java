@@ -39,6 +39,7 @@ public final class Ledger implements ObjectStore {
     private final long changesRetentionMillis;
     private final StoredTables tables;
     private final StoredRuns runs;
+    private final StoredStrays strays;
     /** When each object that was ever needed stopped being so, by the log's clock. */
     private final Map<String, Long> releasedAt = new HashMap<>();
 
@@ -64,6 +65,7 @@ public final class Ledger implements ObjectStore {
         changesRetentionMillis = changesRetention.toMillis();
         tables = new StoredTables(store, source);
         runs = new StoredRuns(tables);
+        strays = new StoredStrays(tables, runs);
     }
 
     public MirrorState state() {
@@ -81,6 +83,11 @@ public final class Ledger implements ObjectStore {
     /** How many jobs for indexes have been posted. */
     public long indexJobs() {
         return indexJobs;
+    }
+
+    /** How often a live entry of a run that is vouched for was found to be a stray. */
+    public long strays() {
+        return strays.found();
     }
 
     public long expiredPages() {
@@ -230,6 +237,7 @@ public final class Ledger implements ObjectStore {
                         checkExpiry(before.tables().getOrDefault(id, table).feed(), table.feed()));
         tables.check(before, state);
         runs.check(state);
+        strays.check(before, state);
     }
 
     private void checkExpiry(Feed before, Feed after) {

@@ -156,7 +156,7 @@ final class StoredRuns {
         Promise.PREFIX.require(Comparators.isInOrder(values, ValueOrder.of(column.type())), "%s is not sorted", what);
     }
 
-    private List<List<Optional<Value>>> read(IndexRun run, List<DataFile> parts, List<Column> columns) {
+    List<List<Optional<Value>>> read(IndexRun run, List<DataFile> parts, List<Column> columns) {
         return parts.stream()
                 .flatMap(part -> stored.read(part, columns, () -> read(run, part, columns)).stream())
                 .toList();
