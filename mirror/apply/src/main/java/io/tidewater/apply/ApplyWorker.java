@@ -8,6 +8,7 @@ import io.tidewater.apply.keys.KeyCache;
 import io.tidewater.apply.keys.KeyDisk;
 import io.tidewater.apply.keys.KeyStocker;
 import io.tidewater.apply.strays.RoundWatch;
+import io.tidewater.apply.strays.StrayKeeper;
 import io.tidewater.apply.work.MeteredStore;
 import io.tidewater.apply.work.Pace;
 import io.tidewater.apply.work.Workbench;
@@ -213,6 +214,8 @@ public final class ApplyWorker {
                 "index_written_rows_total",
                 this::leading,
                 leader -> leader.committer().indexedRows());
+        metrics.watch("index_strays", this::leading, _ -> StrayKeeper.listed(state()));
+        metrics.watch("index_unvouched_runs", this::leading, _ -> StrayKeeper.unvouchedRuns(state()));
         metrics.watch(
                 "target_files", this::leading, _ -> sum(table -> table.files().size()));
         metrics.watch(

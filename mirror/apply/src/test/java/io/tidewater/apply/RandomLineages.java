@@ -92,6 +92,7 @@ final class RandomLineages {
         for (int table : List.of(TASKS, NOTES)) {
             mirror.askForIndex(table);
         }
+        mirror.base.clock.sleep(Duration.ofMinutes(5));
         mirror.rounds(12);
         for (int table : List.of(TASKS, NOTES)) {
             assertThat(mirror.index(table).strays().doubts()).isEmpty();

@@ -105,7 +105,7 @@ public final class Settings {
     // Apply
     public static final Setting<OptionalLong> APPLY_KEY_DISK = automaticBytes(
             "apply.key_disk",
-            "Disk in which each apply node keeps the keys of old files. `auto` is half of the free disk.");
+            "Disk in which each apply node keeps the keys and tenants of old files. `auto` is half of the free disk.");
     public static final Setting<Duration> APPLY_INTERVAL = duration(
             "apply.interval", "10s", "How often the target tables move. They move sooner while the mirror catches up.");
     public static final Setting<Duration> CHANGES_RETENTION =

@@ -38,9 +38,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class IndexKeeper {
     /** Doubts and dead pairs cost readers little, so it rests so many times as long as it has searched for them. */
-    private static final int REST_FACTOR = 4;
+    private static final int REST_FACTOR = 20;
 
-    private static final long LONGEST_REST_MILLIS = 15_000;
+    private static final long LONGEST_REST_MILLIS = 300_000;
 
     /** A run is labelled anew, or searched again, after this and a millisecond for so many entries: about ten times its build. */
     private static final long LEAST_PATIENCE_MILLIS = 10_000;

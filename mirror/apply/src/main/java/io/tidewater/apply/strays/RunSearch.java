@@ -21,7 +21,6 @@ import io.tidewater.table.state.Labels;
 import io.tidewater.table.state.LinkPairs;
 import io.tidewater.table.state.TargetFile;
 import io.tidewater.table.vector.Mask;
-import io.tidewater.table.vector.RowBlock;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -99,10 +98,10 @@ final class RunSearch {
 
     private LinkPairs links(Predicate<Function<Column, Range>> mayMatch, LinkPairs.Test test, int most) {
         var found = new LinkPairs.Builder();
-        read(run.links(), mayMatch, Labels.LINK_COLUMNS, () -> found.size() <= most, page -> {
-            long[] links = Labels.codes(page.column(0));
-            long[] labels = Labels.codes(page.column(1));
-            for (int row = 0; row < page.size(); row++) {
+        read(run.links(), mayMatch, false, () -> found.size() <= most, page -> {
+            long[] links = Labels.codes(page.vector(Labels.LINK));
+            long[] labels = Labels.codes(page.vector(Labels.LABEL));
+            for (int row = 0; row < page.rows(); row++) {
                 if (test.passes(links[row], labels[row])) {
                     found.add(links[row], labels[row]);
                 }
@@ -136,24 +135,41 @@ final class RunSearch {
         read(
                 run.parts(),
                 bounds -> mayHold(byLabel, bounds.apply(Labels.LABEL), bounds.apply(referring)),
-                List.of(referring, Labels.LABEL, IndexPages.FILE, IndexPages.ROW),
+                !referring.type().isLong(),
                 () -> found.size() < pairs.size(),
                 page -> {
-                    long[] links = Labels.codes(page.column(0));
-                    long[] labels = Labels.codes(page.column(1));
-                    long[] places = Labels.codes(page.column(2));
-                    long[] rows = Labels.codes(page.column(3));
-                    for (int i = 0; i < page.size(); i++) {
-                        if (pairs.contains(links[i], labels[i])) {
-                            long fileId = run.fileIds().get((int) places[i]);
-                            Mask mask = masks.get(fileId);
-                            if (mask != null && !mask.hides((int) rows[i])) {
-                                found.put(new Pair(links[i], labels[i]), new Witness(run, fileId, (int) rows[i]));
-                            }
-                        }
+                    long[] links = Labels.codes(page.vector(referring));
+                    int first = 0;
+                    // A parent's children lie together, and most pages have none that is sought.
+                    while (first < page.rows()
+                            && ((first > 0 && links[first] == links[first - 1]) || !pairs.hasLink(links[first]))) {
+                        first++;
+                    }
+                    if (first < page.rows()) {
+                        addWitnesses(page, links, pairs, masks, found);
                     }
                 });
         return found;
+    }
+
+    private void addWitnesses(
+            PageReader page, long[] links, LinkPairs pairs, Map<Long, Mask> masks, Map<Pair, Witness> found) {
+        long[] labels = Labels.codes(page.vector(Labels.LABEL));
+        long[] places = Labels.codes(page.vector(IndexPages.FILE));
+        long[] rows = Labels.codes(page.vector(IndexPages.ROW));
+        boolean sought = false;
+        for (int i = 0; i < page.rows(); i++) {
+            if (i == 0 || links[i] != links[i - 1] || labels[i] != labels[i - 1]) {
+                sought = pairs.contains(links[i], labels[i]);
+            }
+            if (sought) {
+                long fileId = run.fileIds().get((int) places[i]);
+                Mask mask = masks.get(fileId);
+                if (mask != null && !mask.hides((int) rows[i])) {
+                    found.put(new Pair(links[i], labels[i]), new Witness(run, fileId, (int) rows[i]));
+                }
+            }
+        }
     }
 
     /** @param byLabel pairs with the label first */
@@ -170,9 +186,9 @@ final class RunSearch {
     private void read(
             List<DataFile> parts,
             Predicate<Function<Column, Range>> mayMatch,
-            List<Column> columns,
+            boolean readsStrings,
             BooleanSupplier goesOn,
-            Consumer<RowBlock> use) {
+            Consumer<PageReader> use) {
         List<Page> pages = bench
                 .request(
                         parts.stream()
@@ -191,7 +207,7 @@ final class RunSearch {
                 .stream()
                 .flatMap(List::stream)
                 .toList();
-        Map<Extent, Dictionaries> dictionaries = dictionaries(pages, columns);
+        Map<Extent, Dictionaries> dictionaries = dictionaries(readsStrings ? pages : List.of());
         bench.lookUp(neighbours(pages), 2 * FETCHED_BYTES, some -> {
             synchronized (this) {
                 if (!goesOn.getAsBoolean()) {
@@ -207,19 +223,16 @@ final class RunSearch {
             var reader = new PageReader();
             for (Page page : some) {
                 reader.open(source, page.number);
-                RowBlock block = reader.read(columns);
                 synchronized (this) {
-                    use.accept(block);
+                    use.accept(reader);
                 }
             }
             return some;
         });
     }
 
-    /** Only strings have codes. */
-    private Map<Extent, Dictionaries> dictionaries(List<Page> pages, List<Column> columns) {
+    private Map<Extent, Dictionaries> dictionaries(List<Page> pages) {
         List<Extent> needed = pages.stream()
-                .filter(_ -> !columns.getFirst().type().isLong())
                 .flatMap(page -> run.dictionariesOf(page.part).stream())
                 .distinct()
                 .toList();

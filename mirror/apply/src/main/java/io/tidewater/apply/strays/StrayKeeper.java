@@ -7,11 +7,12 @@ import io.tidewater.table.codec.CorruptDataException;
 import io.tidewater.table.parquet.MissingFileException;
 import io.tidewater.table.state.DeleteVectors;
 import io.tidewater.table.state.IndexRun;
+import io.tidewater.table.state.MirrorState;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -36,11 +37,25 @@ public final class StrayKeeper {
         this.vectors = vectors;
     }
 
+    public static long listed(MirrorState state) {
+        return ChildIndex.all(state)
+                .mapToLong(child -> child.strays().listed().size())
+                .sum();
+    }
+
+    /** Of the indexes that can have strays. */
+    public static long unvouchedRuns(MirrorState state) {
+        return ChildIndex.all(state)
+                .flatMap(child -> child.index().runs().values().stream()
+                        .filter(run -> !child.strays().vouchesFor(run)))
+                .count();
+    }
+
     /** Returns how long to wait before the next step. */
     public Duration step() {
         List<ChildIndex.Name> names =
                 ChildIndex.all(committer.state()).map(ChildIndex::name).toList();
-        keepers.keySet().retainAll(names.stream().collect(Collectors.toSet()));
+        keepers.keySet().retainAll(Set.copyOf(names));
         for (ChildIndex.Name name : names) {
             try {
                 keepers.computeIfAbsent(name, _ -> new IndexKeeper(bench, committer, book, columns, vectors, name))

@@ -70,6 +70,9 @@ public final class Strays {
     /** A reader asks about each of a tenant's parents, and nearly all are ordinary. */
     private final Supplier<BitSet> sieve = Suppliers.memoize(this::sieve);
 
+    /** Each doubted code, with its level in the place of a label. */
+    private final Supplier<LinkPairs> doubtedLevels = Suppliers.memoize(this::doubtedLevels);
+
     private Strays(TreePSet<Long> vouched, LinkPairs listed, List<Doubts> doubts) {
         this.vouched = vouched;
         this.listed = listed;
@@ -98,14 +101,7 @@ public final class Strays {
 
     /** Whether only links can tell where the descendants of this ancestor lie. Parents are at level 0. */
     public boolean isDoubted(int level, long code) {
-        if (mayConcern(code)) {
-            for (int i = 0; i < doubts.size(); i++) {
-                if (doubts.get(i).level == level && doubts.get(i).ancestors.hasLink(code)) {
-                    return true;
-                }
-            }
-        }
-        return false;
+        return mayConcern(code) && doubtedLevels.get().contains(code, level);
     }
 
     public LinkPairs listed() {
@@ -138,6 +134,16 @@ public final class Strays {
             }
         });
         return bits;
+    }
+
+    private LinkPairs doubtedLevels() {
+        var all = new LinkPairs.Builder();
+        for (Doubts some : doubts) {
+            for (int i = 0; i < some.ancestors.size(); i++) {
+                all.add(some.ancestors.link(i), some.level);
+            }
+        }
+        return all.build();
     }
 
     Strays after(Edit edit) {
