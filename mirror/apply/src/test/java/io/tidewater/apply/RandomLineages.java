@@ -94,6 +94,8 @@ final class RandomLineages {
         }
         mirror.base.clock.sleep(Duration.ofMinutes(5));
         mirror.rounds(12);
+        // A round ends with jobs, which may replace runs.
+        mirror.worker.step(Duty.KEEP_STRAYS);
         for (int table : List.of(TASKS, NOTES)) {
             assertThat(mirror.index(table).strays().doubts()).isEmpty();
             var live = new LinkPairs.Builder();
