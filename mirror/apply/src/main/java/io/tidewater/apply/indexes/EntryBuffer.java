@@ -4,6 +4,7 @@ import io.tidewater.table.codec.Words;
 import io.tidewater.table.key.KeyOrder;
 import io.tidewater.table.key.Keys;
 import io.tidewater.table.page.ColumnBuffer;
+import io.tidewater.table.page.StringTable;
 import io.tidewater.table.schema.Value;
 import io.tidewater.table.vector.ColumnVector;
 import java.util.ArrayList;
@@ -16,18 +17,23 @@ final class EntryBuffer {
     /** What sorting takes for each entry, beside its key. */
     private static final int SORTING_BYTES = 16;
 
+    /** Coded strings up to this length cannot make a page too large. */
+    private static final int SHORT_BYTES = 96;
+
     private final EntryLayout layout;
     private final List<ColumnBuffer> columns;
 
-    /** The bytes of the strings of the entries before each. Its end has not been counted yet. */
-    private long[] stringsBefore = new long[1];
+    private ColumnBuffer spareNumbers = new ColumnBuffer(true);
+    private ColumnBuffer spareStrings = new ColumnBuffer(false);
 
+    /** The strings of so many first entries' values take so many bytes. */
     private int counted;
+
     private long keyBytes;
 
     EntryBuffer(EntryLayout layout) {
         this.layout = layout;
-        columns = layout.page().newBuffers();
+        columns = new ArrayList<>(layout.page().newBuffers());
     }
 
     List<ColumnBuffer> columns() {
@@ -48,22 +54,26 @@ final class EntryBuffer {
         keyBytes = 0;
     }
 
-    /** Appends the other's entries {@code rows[from..to)}. */
-    void append(EntryBuffer other, int[] rows, int from, int to) {
-        for (int place = 0; from < to && place < columns.size(); place++) {
-            column(place).append(other.column(place), rows, from, to);
+    /** Appends the other's first so many of these entries. */
+    void append(EntryBuffer other, int[] rows, int count) {
+        for (int place = 0; count > 0 && place < columns.size(); place++) {
+            column(place).append(other.column(place), rows, 0, count);
         }
     }
 
-    void appendAll(EntryBuffer other) {
-        for (int place = 0; other.size() > 0 && place < columns.size(); place++) {
-            column(place).append(other.column(place), 0, other.size());
+    void append(EntryBuffer other, int from, int to) {
+        for (int place = 0; from < to && place < columns.size(); place++) {
+            column(place).append(other.column(place), from, to);
         }
     }
 
     /** About the heap that holding and sorting them takes. */
     long heapBytes() {
-        countStrings();
+        ColumnBuffer values = column(layout.sortPlace());
+        if (!values.isLong()) {
+            keyBytes += values.stringBytes(counted, size());
+            counted = size();
+        }
         long bytes = (long) SORTING_BYTES * size() + 2 * keyBytes;
         for (ColumnBuffer column : columns) {
             bytes += (long) size() * (column.isLong() ? Long.BYTES : Integer.BYTES);
@@ -72,36 +82,16 @@ final class EntryBuffer {
         return bytes;
     }
 
-    /** The bytes of an entry's strings. */
-    int stringBytes(int row) {
-        if (row >= counted) {
-            countStrings();
-        }
-        return (int) (stringsBefore[row + 1] - stringsBefore[row]);
-    }
-
-    private void countStrings() {
-        int size = size();
-        if (stringsBefore.length <= size) {
-            stringsBefore = Arrays.copyOf(stringsBefore, Math.max(size + 1, 2 * stringsBefore.length));
-        }
-        Arrays.fill(stringsBefore, counted + 1, size + 1, 0);
-        for (int place = 0; place < columns.size(); place++) {
-            ColumnBuffer column = column(place);
-            if (!column.isLong()) {
-                long total = 0;
-                for (int row = counted; row < size; row++) {
-                    int length = column.length(row);
-                    stringsBefore[row + 1] += length;
-                    total += length;
-                }
-                keyBytes += place == layout.sortPlace() ? total : 0;
+    /** The bytes of those strings of the entries {@code [from, to)} that may be long. */
+    long stringBytes(int from, int to) {
+        long bytes = 0;
+        for (ColumnBuffer column : columns) {
+            StringTable table = column.table();
+            if (!column.isLong() && (table == null || table.longest() > SHORT_BYTES)) {
+                bytes += column.stringBytes(from, to);
             }
         }
-        for (int row = counted; row < size; row++) {
-            stringsBefore[row + 1] += stringsBefore[row];
-        }
-        counted = size;
+        return bytes;
     }
 
     /** The value that an entry is sorted by first. */
@@ -117,12 +107,28 @@ final class EntryBuffer {
         return same(column(layout.sortPlace()), row, other);
     }
 
-    /**
-     * The entries in their order, in which those that sort alike keep theirs. Of equal links it has one.
-     *
-     * <p>A parent's children are mostly neighbours, so only the first of each such stretch is sorted.
-     */
-    int[] order() {
+    /** Entries that sort alike keep their order. Of equal links one stays. */
+    void sort() {
+        int[] order = order();
+        // A whole column at a time, so that each line of it is brought into the processor's caches once.
+        for (int place = 0; order.length > 0 && place < columns.size(); place++) {
+            ColumnBuffer unsorted = column(place);
+            ColumnBuffer sorted = unsorted.isLong() ? spareNumbers : spareStrings;
+            sorted.clear();
+            sorted.append(unsorted, order, 0, order.length);
+            columns.set(place, sorted);
+            if (unsorted.isLong()) {
+                spareNumbers = unsorted;
+            } else {
+                spareStrings = unsorted;
+            }
+        }
+        counted = 0;
+        keyBytes = 0;
+    }
+
+    /** A parent's children are mostly neighbours, so only the first of each such stretch is compared. */
+    private int[] order() {
         List<ColumnBuffer> sorted =
                 layout.sortPlaces().stream().map(this::column).toList();
         ColumnBuffer first = sorted.getFirst();

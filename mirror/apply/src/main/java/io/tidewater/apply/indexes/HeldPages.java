@@ -66,8 +66,8 @@ final class HeldPages {
 
         void add(EntryBuffer batch) {
             writer.learn(batch);
-            int[] order = batch.order();
-            writer.add(batch, order, 0, order.length);
+            batch.sort();
+            writer.add(batch, 0, batch.size());
             writer.endPage();
             hold(partsOf(shared), weight(shared), own);
             shared.clear();

@@ -138,12 +138,11 @@ final class PageMerger {
         if (kept.length < rows) {
             kept = new int[rows];
         }
-        int count = cursor.adoption.adopt(
-                page, range.startIn(page, order, row -> row, rows), range.endIn(page, order, row -> row, rows), kept);
+        int count = cursor.adoption.adopt(page, range.startIn(page, order, rows), range.endIn(page, order, rows), kept);
         if (count == rows) {
-            entries.appendAll(page);
+            entries.append(page, 0, rows);
         } else {
-            entries.append(page, kept, 0, count);
+            entries.append(page, kept, count);
         }
     }
 
@@ -162,20 +161,19 @@ final class PageMerger {
     /** @param limit no entry that is yet to be read has a lesser value. It is absent if all are read. */
     private void write(@Nullable Value limit, PartWriter writer) {
         writer.learn(entries);
-        int[] sorted = entries.order();
-        int below = limit == null
-                ? sorted.length
-                : ValueRange.countWhile(at -> order.compare(entries.value(sorted[at]), limit) < 0, sorted.length);
+        entries.sort();
+        int all = entries.size();
+        int below = limit == null ? all : ValueRange.countWhile(at -> order.compare(entries.value(at), limit) < 0, all);
         // The entries with that value wait for the others, unless they are many.
-        int through = new ValueRange(null, limit).endIn(entries, order, at -> sorted[at], sorted.length);
+        int through = new ValueRange(null, limit).endIn(entries, order, all);
         int due = through - below > below ? through : below;
-        writer.add(entries, sorted, due);
+        writer.add(entries, due);
         if (due > below) {
             writer.endPage();
         }
         rest.clear();
-        rest.append(entries, sorted, due, sorted.length);
+        rest.append(entries, due, all);
         entries.clear();
-        entries.appendAll(rest);
+        entries.append(rest, 0, rest.size());
     }
 }

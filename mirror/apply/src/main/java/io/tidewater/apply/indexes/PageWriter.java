@@ -66,15 +66,12 @@ final class PageWriter {
         encoder.learn(entries.columns());
     }
 
-    /** Adds the entries {@code order[from..to)}. Unless the last page has been ended, their values must exceed those before. */
-    void add(EntryBuffer entries, int[] order, int from, int to) {
+    /** Adds the sorted entries {@code [from, to)}. Unless the last page has been ended, their values must exceed those before. */
+    void add(EntryBuffer entries, int from, int to) {
         int appended = from;
         for (int at = from, end; at < to; at = end) {
-            end = endOfValue(entries, order, at, to);
-            long strings = 0;
-            for (int i = at; i < end && i < at + usualRows; i++) {
-                strings += entries.stringBytes(order[i]);
-            }
+            end = endOfValue(entries, at, to);
+            long strings = entries.stringBytes(at, Math.min(end, at + usualRows));
             boolean ownsPages = 2 * bytesPerRow * (end - at) >= sharedBytes
                     || 2 * (end - at) >= usualRows
                     || 2 * strings >= mostStringBytes(usualRows);
@@ -83,18 +80,18 @@ final class PageWriter {
                     || bytesPerRow * rows >= sharedBytes
                     || rows + (end - at) > usualRows
                     || stringBytes + strings > mostStringBytes(usualRows)) {
-                page.append(entries, order, appended, at);
+                page.append(entries, appended, at);
                 appended = at;
                 endPage();
             }
             if (ownsPages) {
-                addOwnPages(entries, order, at, end);
+                addOwnPages(entries, at, end);
                 appended = end;
             } else {
                 stringBytes += strings;
             }
         }
-        page.append(entries, order, appended, to);
+        page.append(entries, appended, to);
     }
 
     /** The entries that follow share no page with those before. */
@@ -102,16 +99,18 @@ final class PageWriter {
         encode(Optional.empty());
     }
 
-    private void addOwnPages(EntryBuffer entries, int[] order, int from, int to) {
+    private void addOwnPages(EntryBuffer entries, int from, int to) {
         int most = Math.clamp((to - from) / pagesPerValue, usualRows, mostRows);
         int rows = Math.ceilDiv(to - from, Math.ceilDiv(to - from, most));
-        Optional<Value> owner = Optional.of(entries.value(order[from]));
+        Optional<Value> owner = Optional.of(entries.value(from));
         for (int at = from, end; at < to; at = end) {
-            long strings = 0;
-            for (end = at; end < Math.min(to, at + rows) && strings < mostStringBytes(most); end++) {
-                strings += entries.stringBytes(order[end]);
-            }
-            page.append(entries, order, at, end);
+            int first = at;
+            end = first
+                    + 1
+                    + ValueRange.countWhile(
+                            more -> entries.stringBytes(first, first + more + 1) < mostStringBytes(most),
+                            Math.min(to - first, rows) - 1);
+            page.append(entries, at, end);
             encode(owner);
         }
     }
@@ -134,16 +133,16 @@ final class PageWriter {
         Entries.letOthersRun();
     }
 
-    private static int endOfValue(EntryBuffer entries, int[] order, int from, int to) {
+    private static int endOfValue(EntryBuffer entries, int from, int to) {
         int low = from + 1;
         int high = low;
-        while (high < to && entries.haveOneValue(order[from], order[high])) {
+        while (high < to && entries.haveOneValue(from, high)) {
             low = high + 1;
             high = (int) Math.min(to, 2L * high - from);
         }
         while (low < high) {
             int middle = (low + high) >>> 1;
-            if (entries.haveOneValue(order[from], order[middle])) {
+            if (entries.haveOneValue(from, middle)) {
                 low = middle + 1;
             } else {
                 high = middle;

@@ -46,25 +46,25 @@ final class PartWriter {
     /** Sorts and adds all of them. */
     void add(EntryBuffer entries) {
         learn(entries);
-        int[] order = entries.order();
-        add(entries, order, order.length);
+        entries.sort();
+        add(entries, entries.size());
     }
 
-    /** Adds the first so many in this order. Unless the last page has been ended, their values must exceed those before. */
-    void add(EntryBuffer entries, int[] order, int count) {
+    /** Adds the first so many sorted entries. Unless the last page has been ended, their values must exceed those before. */
+    void add(EntryBuffer entries, int count) {
         int from = 0;
         while (fences.hasNext()) {
-            int end = new ValueRange(null, fences.peek()).endIn(entries, layout.valueOrder(), at -> order[at], count);
+            int end = new ValueRange(null, fences.peek()).endIn(entries, layout.valueOrder(), count);
             if (end == count) {
                 break;
             }
-            pages.add(entries, order, from, end);
+            pages.add(entries, from, end);
             from = end;
             endPage();
             endPart();
             fences.next();
         }
-        pages.add(entries, order, from, count);
+        pages.add(entries, from, count);
     }
 
     void endPage() {

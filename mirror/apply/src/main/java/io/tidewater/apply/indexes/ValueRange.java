@@ -11,7 +11,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.IntPredicate;
-import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Some of the values that entries are sorted by. Either end may be open. */
@@ -56,18 +55,14 @@ record ValueRange(@Nullable Value after, @Nullable Value through) {
                 && (through == null || (min != null && order.compare(min, through) <= 0));
     }
 
-    /** How many of the first so many entries, which the function numbers in their order, lie below it. */
-    int startIn(EntryBuffer entries, ValueOrder order, IntUnaryOperator rows, int count) {
-        return after == null
-                ? 0
-                : countWhile(at -> order.compare(entries.value(rows.applyAsInt(at)), after) <= 0, count);
+    /** How many of the first so many sorted entries lie below it. */
+    int startIn(EntryBuffer entries, ValueOrder order, int count) {
+        return after == null ? 0 : countWhile(at -> order.compare(entries.value(at), after) <= 0, count);
     }
 
     /** How many of them lie below or in it. */
-    int endIn(EntryBuffer entries, ValueOrder order, IntUnaryOperator rows, int count) {
-        return through == null
-                ? count
-                : countWhile(at -> order.compare(entries.value(rows.applyAsInt(at)), through) <= 0, count);
+    int endIn(EntryBuffer entries, ValueOrder order, int count) {
+        return through == null ? count : countWhile(at -> order.compare(entries.value(at), through) <= 0, count);
     }
 
     /** For a test that holds for some first places below the count, and for no others. */

@@ -20,8 +20,12 @@ final class ChunkPacker {
         }
         if (column.isLong()) {
             begin(ChunkForm.NUMBERS, column, out);
-            System.arraycopy(column.numbers(), 0, values, 0, rows);
-            packValues(column, out);
+            if (column.nulls() == null) {
+                numbers.pack(column.numbers(), rows, out);
+            } else {
+                System.arraycopy(column.numbers(), 0, values, 0, rows);
+                packValues(column, out);
+            }
         } else if (coder != null && coder.code(column, values)) {
             begin(ChunkForm.CODES, column, out);
             packValues(column, out);

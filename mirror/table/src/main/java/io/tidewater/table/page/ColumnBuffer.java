@@ -117,17 +117,15 @@ public final class ColumnBuffer {
             return null;
         }
         int[] known = new int[strings.entryCount()];
+        for (int row = 0; row < entries.length; row++) {
+            known[entries[row]] |= strings.isNull(row) ? 0 : 1;
+        }
+        if (!into.internAll(strings.data(), strings.offsets(), known)) {
+            return null;
+        }
         int[] coded = new int[entries.length];
         for (int row = 0; row < coded.length; row++) {
-            if (!strings.isNull(row)) {
-                if (known[entries[row]] == 0) {
-                    known[entries[row]] = 1 + into.intern(strings.data(), strings.start(row), strings.length(row));
-                }
-                coded[row] = known[entries[row]] - 1;
-                if (coded[row] == StringTable.NONE) {
-                    return null;
-                }
-            }
+            coded[row] = known[entries[row]];
         }
         return coded;
     }
@@ -138,6 +136,14 @@ public final class ColumnBuffer {
             System.arraycopy(other.numbers, from, addNumbers(to - from), at, to - from);
         } else if (other.table != null && takesCodesOf(other.table)) {
             System.arraycopy(other.codes, from, addCodes(other.table, to - from), at, to - from);
+        } else if (other.table == null && table == null) {
+            int start = other.offsets[from];
+            int shift = offsets[size] - start;
+            addStrings(to - from, other.offsets[to] - start);
+            System.arraycopy(other.data, start, data, start + shift, other.offsets[to] - start);
+            for (int i = 1; i <= to - from; i++) {
+                offsets[at + i] = other.offsets[from + i] + shift;
+            }
         } else {
             for (int row = from; row < to; row++) {
                 addString(other.data(), other.start(row), other.length(row));
@@ -159,6 +165,8 @@ public final class ColumnBuffer {
             for (int i = from; i < to; i++) {
                 target[shift + i] = other.codes[rows[i]];
             }
+        } else if (other.table == null && table == null) {
+            gatherStrings(other, rows, from, to);
         } else {
             for (int i = from; i < to; i++) {
                 addString(other.data(), other.start(rows[i]), other.length(rows[i]));
@@ -168,6 +176,33 @@ public final class ColumnBuffer {
             if (other.isNull(rows[i])) {
                 setNull(shift + i);
             }
+        }
+    }
+
+    /** The lengths come first, so that the processor fetches many at once. */
+    private void gatherStrings(ColumnBuffer other, int[] rows, int from, int to) {
+        int shift = size - from;
+        addStrings(to - from, 0);
+        for (int i = from; i < to; i++) {
+            offsets[shift + i + 1] =
+                    Math.addExact(offsets[shift + i], other.offsets[rows[i] + 1] - other.offsets[rows[i]]);
+        }
+        addStrings(0, 0);
+        for (int i = from; i < to; i++) {
+            int start = offsets[shift + i];
+            System.arraycopy(other.data, other.offsets[rows[i]], data, start, offsets[shift + i + 1] - start);
+        }
+    }
+
+    /** Adds rows, with room for so many bytes, whose offsets and bytes the caller writes. */
+    private void addStrings(int count, int bytes) {
+        int end = Math.addExact(offsets[size], bytes);
+        if (end > data.length) {
+            data = Arrays.copyOf(data, Math.max(end, 2 * data.length));
+        }
+        size += count;
+        if (size >= offsets.length) {
+            offsets = Arrays.copyOf(offsets, Math.max(size + 1, 2 * offsets.length));
         }
     }
 
@@ -241,6 +276,19 @@ public final class ColumnBuffer {
         return isNull(row) ? 0 : ends[codes[row] + 1] - ends[codes[row]];
     }
 
+    /** The lengths of the rows {@code [from, to)} together. */
+    public long stringBytes(int from, int to) {
+        if (table == null) {
+            return (long) offsets[to] - offsets[from];
+        }
+        int[] ends = table.storage().offsets();
+        long bytes = 0;
+        for (int row = from; row < to; row++) {
+            bytes += isNull(row) ? 0 : ends[codes[row] + 1] - ends[codes[row]];
+        }
+        return bytes;
+    }
+
     /** Adds rows, whose values the caller writes to the array. */
     long[] addNumbers(int count) {
         size += count;
@@ -278,14 +326,8 @@ public final class ColumnBuffer {
         if (table != null) {
             spellOut();
         }
-        int end = Math.addExact(offsets[size], length);
-        if (end > data.length) {
-            data = Arrays.copyOf(data, Math.max(end, 2 * data.length));
-        }
-        if (++size == offsets.length) {
-            offsets = Arrays.copyOf(offsets, 2 * size);
-        }
-        offsets[size] = end;
+        addStrings(1, length);
+        offsets[size] = offsets[size - 1] + length;
         return data;
     }
 

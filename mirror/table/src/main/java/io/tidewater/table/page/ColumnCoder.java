@@ -59,6 +59,9 @@ final class ColumnCoder {
         StringTable source = column.table();
         if (source != null) {
             int[] given = column.codes();
+            if (!source.equals(dictionary) && translateKnown(given, column.size(), translationOf(source), codes)) {
+                return true;
+            }
             for (int row = 0; row < column.size(); row++) {
                 codes[row] = given[row];
             }
@@ -75,6 +78,17 @@ final class ColumnCoder {
         boolean coded = intern(column, own, codes) && translate(column, own, new int[own.size()], codes);
         rowsToSkip = coded || own.size() < FEW_STRETCHES ? 0 : (long) PATIENCE * column.size();
         return coded;
+    }
+
+    /** Returns whether the dictionary has them all. */
+    private static boolean translateKnown(int[] given, int rows, int[] known, long[] codes) {
+        int signs = 0;
+        for (int row = 0; row < rows; row++) {
+            int code = known[given[row]] - 1;
+            codes[row] = code;
+            signs |= code;
+        }
+        return signs >= 0;
     }
 
     private static boolean intern(ColumnBuffer column, StringTable into, long[] codes) {

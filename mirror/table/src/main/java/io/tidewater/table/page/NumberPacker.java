@@ -5,6 +5,8 @@ import io.tidewater.table.codec.Words;
 
 /** Writes what {@link PackedNumbers} reads. */
 final class NumberPacker {
+    private static final int COUNTED_AT_ONCE = 128;
+
     private final long[] firsts = new long[Blocks.ROWS];
     private final long[] lengths = new long[Blocks.ROWS];
 
@@ -21,20 +23,18 @@ final class NumberPacker {
     private void packBlock(long[] values, int from, int count, int start, int block, ByteOutput out) {
         long least = values[from];
         long greatest = least;
-        int changes = 1;
-        int jumps = 1;
         for (int row = from + 1; row < from + count; row++) {
-            long step = values[row] - values[row - 1];
             least = Math.min(least, values[row]);
             greatest = Math.max(greatest, values[row]);
-            changes += step == 0 ? 0 : 1;
-            jumps += step == 1 ? 0 : 1;
         }
         int width = BitFields.width(greatest - least);
+        // Flat blocks unpack faster, so stretches must save half.
+        int most = (count * width / 2 - Integer.SIZE) / (width + Byte.SIZE);
+        int changes = stretches(values, from, count, 0, most);
+        int jumps = stretches(values, from, count, 1, Math.min(most, changes));
         int offset = out.size() - start;
         int form = PackedNumbers.FLAT;
-        // Flat blocks unpack faster, so stretches must save half.
-        if (2 * (Math.min(changes, jumps) * (width + Byte.SIZE) + Integer.SIZE) <= count * width) {
+        if (Math.min(changes, jumps) <= most) {
             form = changes <= jumps ? PackedNumbers.EQUAL : PackedNumbers.ASCENDING;
             packStretches(values, from, count, form == PackedNumbers.EQUAL ? 0 : 1, least, width, out);
         } else {
@@ -43,6 +43,19 @@ final class NumberPacker {
         int head = start + block * PackedNumbers.HEAD_BYTES;
         Words.putLittleLong(out.array(), head, least);
         Words.putLittleInt(out.array(), head + Long.BYTES, PackedNumbers.layout(offset, form, width));
+    }
+
+    /** It stops counting soon after there are more than so many. */
+    private static int stretches(long[] values, int from, int count, long step, int most) {
+        long stretches = 1;
+        for (int start = from + 1; start < from + count && stretches <= most; start += COUNTED_AT_ONCE) {
+            int end = Math.min(start + COUNTED_AT_ONCE, from + count);
+            for (int row = start; row < end; row++) {
+                long off = values[row] - values[row - 1] - step;
+                stretches += (off | -off) >>> (Long.SIZE - 1);
+            }
+        }
+        return (int) stretches;
     }
 
     private void packStretches(long[] values, int from, int count, int step, long base, int width, ByteOutput out) {

@@ -94,14 +94,7 @@ public final class PageEncoder {
     }
 
     private static long decodedBytes(ColumnBuffer column) {
-        long bytes = (long) Long.BYTES * column.size();
-        if (column.isLong()) {
-            return bytes;
-        }
-        for (int row = 0; row < column.size(); row++) {
-            bytes += column.length(row);
-        }
-        return bytes;
+        return (long) Long.BYTES * column.size() + (column.isLong() ? 0 : column.stringBytes(0, column.size()));
     }
 
     private static ColumnStats bounds(Column column, ColumnBuffer values) {

@@ -14,14 +14,16 @@ public final class StringTable {
     record Storage(byte[] data, int[] offsets) {}
 
     private static final int FIRST_ENTRIES = 16;
+    private static final int INTERNED_AT_ONCE = 256;
 
     private final int mostEntries;
     private final int mostBytes;
     private volatile Storage storage = new Storage(new byte[Long.BYTES * FIRST_ENTRIES], new int[FIRST_ENTRIES + 1]);
     private volatile int size;
+    private volatile int longest;
     private volatile @Nullable BytesVector snapshot;
-    /** Codes plus one, by hash. At most half are in use. */
-    private int[] slots = new int[2 * FIRST_ENTRIES];
+    /** Codes plus one, by hash. At most a quarter are in use, so most strings lie in their first slot. */
+    private int[] slots = new int[4 * FIRST_ENTRIES];
 
     public StringTable(int mostEntries, int mostBytes) {
         this.mostEntries = mostEntries;
@@ -30,6 +32,11 @@ public final class StringTable {
 
     public int size() {
         return size;
+    }
+
+    /** The length of its longest string. */
+    public int longest() {
+        return longest;
     }
 
     /** The string's code, or {@link #NONE} if it has none. */
@@ -51,14 +58,61 @@ public final class StringTable {
         System.arraycopy(bytes, start, room.data, room.offsets[code], length);
         room.offsets[code + 1] = room.offsets[code] + length;
         slots[slot] = code + 1;
+        longest = Math.max(longest, length);
         size = code + 1;
-        if (2 * size > slots.length) {
+        if (4 * size > slots.length) {
             slots = new int[2 * slots.length];
             for (int each = 0; each <= code; each++) {
                 slots[slotOf(room.data, room.offsets[each], room.offsets[each + 1] - room.offsets[each])] = each + 1;
             }
         }
         return code;
+    }
+
+    /**
+     * Replaces each mark that is not zero by the code of the string between those offsets. Returns false, with the marks spoilt, if
+     * there is no room for one.
+     *
+     * <p>Each step is taken for many strings before the next, so that the processor waits for their memory side by side.
+     */
+    synchronized boolean internAll(byte[] bytes, int[] offsets, int[] marks) {
+        int[] entries = new int[INTERNED_AT_ONCE];
+        int[] guesses = new int[INTERNED_AT_ONCE];
+        int[] starts = new int[INTERNED_AT_ONCE];
+        for (int next = 0; next < marks.length; ) {
+            int count = 0;
+            for (; next < marks.length && count < INTERNED_AT_ONCE; next++) {
+                entries[count] = next;
+                count += marks[next] == 0 ? 0 : 1;
+            }
+            Storage now = storage;
+            int shift = Long.numberOfLeadingZeros(slots.length - 1L);
+            for (int i = 0; i < count; i++) {
+                int start = offsets[entries[i]];
+                starts[i] = (int) (Words.quickHash(bytes, start, offsets[entries[i] + 1] - start) >>> shift);
+            }
+            for (int i = 0; i < count; i++) {
+                guesses[i] = slots[starts[i]] - 1;
+            }
+            for (int i = 0; i < count; i++) {
+                int start = now.offsets[Math.max(0, guesses[i])];
+                // Loading the first byte brings the rest near.
+                starts[i] = start < now.data.length && now.data[start] == 0 ? -1 : start;
+            }
+            for (int i = 0; i < count; i++) {
+                int start = offsets[entries[i]];
+                int length = offsets[entries[i] + 1] - start;
+                boolean found = guesses[i] >= 0
+                        && starts[i] >= 0
+                        && now.offsets[guesses[i] + 1] - starts[i] == length
+                        && Words.equal(now.data, starts[i], bytes, start, length);
+                marks[entries[i]] = found ? guesses[i] : intern(bytes, start, length);
+                if (marks[entries[i]] == NONE) {
+                    return false;
+                }
+            }
+        }
+        return true;
     }
 
     boolean hasRoom(int entries, long bytes) {
