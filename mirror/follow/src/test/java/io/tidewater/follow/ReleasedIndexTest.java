@@ -1,5 +1,6 @@
 package io.tidewater.follow;
 
+import io.tidewater.table.state.IndexRun;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.io.Resources;
@@ -41,7 +42,7 @@ class ReleasedIndexTest {
     private final MemoryStore store = new MemoryStore();
 
     @Test
-    void itsRunsAnswerQueriesBeforeAndAfterTheyAreMerged() throws IOException {
+    void itsRunsAnswerQueriesBeforeAndAfterTheyAreBuiltAgain() throws IOException {
         try (var zip = new ZipInputStream(Resources.getResource(ReleasedIndexTest.class, "index-of-format-3.zip")
                 .openStream())) {
             for (ZipEntry entry; (entry = zip.getNextEntry()) != null; ) {
@@ -50,16 +51,17 @@ class ReleasedIndexTest {
         }
         assertThat(searchedIndex().runs()).hasSize(3);
 
-        // With so little memory a merge reads the runs, and not their files.
+        // With so little memory some are built as jobs, and then merged.
         var limits = new Limits(1, 100_000, 1_000_000, 100_000, 10_000, 8, 1 << 20, 100, 8, 512);
         var apply = new ApplyWorker(
                 clock, store, new ApplyOptions("apply", MIRROR, Duration.ofSeconds(10), DAY, DAY, limits));
         for (int step = 0; step < 20; step++) {
-            List.of(Duty.LEAD, Duty.CHOOSE_INDEXES, Duty.BUILD_LARGE_INDEXES, Duty.RUN_INDEX_JOBS)
+            List.of(Duty.LEAD, Duty.CHOOSE_INDEXES, Duty.MERGE_INDEXES, Duty.BUILD_LARGE_INDEXES, Duty.RUN_INDEX_JOBS)
                     .forEach(apply::step);
+            clock.sleep(Duration.ofSeconds(1));
         }
 
-        assertThat(searchedIndex().runs()).hasSize(1);
+        assertThat(searchedIndex().runs().values()).hasSize(1).allMatch(IndexRun::packed);
         assertThat(apply.state().table(1).indexes().values())
                 .allMatch(index -> index.definition().commanded())
                 .extracting(index -> index.definition().columnId())

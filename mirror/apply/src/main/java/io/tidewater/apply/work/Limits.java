@@ -52,7 +52,7 @@ public record Limits(
 
     /** The heap in which a node holds the packed rows of its share of a build. A standby has no keys to keep. */
     public long heldBytes(boolean onCommitter) {
-        return onCommitter ? loadBytes() : Math.min(keyCacheBytes * 3 / 2, 4 * loadBytes());
+        return onCommitter ? loadBytes() : Math.clamp(keyCacheBytes * 3 / 2, loadBytes(), 4 * loadBytes());
     }
 
     /** The most stored bytes in such a share. Large tenants' rows are not held for long, and the committer has other work. */
