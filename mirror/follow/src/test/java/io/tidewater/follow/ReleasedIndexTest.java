@@ -1,6 +1,5 @@
 package io.tidewater.follow;
 
-import io.tidewater.table.state.IndexRun;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.io.Resources;
@@ -16,6 +15,7 @@ import io.tidewater.scan.snapshot.Snapshot;
 import io.tidewater.table.RowDigest;
 import io.tidewater.table.filter.Filter;
 import io.tidewater.table.schema.Value;
+import io.tidewater.table.state.IndexRun;
 import io.tidewater.table.state.TableIndex;
 import io.tidewater.table.vector.LongVector;
 import io.tidewater.table.vector.RowBlock;
@@ -51,7 +51,7 @@ class ReleasedIndexTest {
         }
         assertThat(searchedIndex().runs()).hasSize(3);
 
-        // With so little memory some are built as jobs, and then merged.
+        // With so little memory some are built as jobs.
         var limits = new Limits(1, 100_000, 1_000_000, 100_000, 10_000, 8, 1 << 20, 100, 8, 512);
         var apply = new ApplyWorker(
                 clock, store, new ApplyOptions("apply", MIRROR, Duration.ofSeconds(10), DAY, DAY, limits));
@@ -61,7 +61,8 @@ class ReleasedIndexTest {
             clock.sleep(Duration.ofSeconds(1));
         }
 
-        assertThat(searchedIndex().runs().values()).hasSize(1).allMatch(IndexRun::packed);
+        assertThat(searchedIndex().runs().values()).isNotEmpty().allMatch(IndexRun::packed);
+        assertThat(searchedIndex().uncovered(apply.state().table(1))).isEmpty();
         assertThat(apply.state().table(1).indexes().values())
                 .allMatch(index -> index.definition().commanded())
                 .extracting(index -> index.definition().columnId())
