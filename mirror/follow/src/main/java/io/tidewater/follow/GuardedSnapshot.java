@@ -4,7 +4,6 @@ import io.tidewater.base.Position;
 import io.tidewater.scan.Cancellation;
 import io.tidewater.scan.Scan;
 import io.tidewater.scan.ScanRequest;
-import io.tidewater.scan.slice.Tenants;
 import io.tidewater.scan.snapshot.MirrorSnapshot;
 import io.tidewater.scan.snapshot.Snapshot;
 import io.tidewater.scan.snapshot.Stamp;
@@ -67,11 +66,6 @@ record GuardedSnapshot(MirrorSnapshot snapshot, Cancellation guard) implements S
     @Override
     public Object definition(int tableId, Set<Integer> columnIds) {
         return snapshot.definition(tableId, columnIds);
-    }
-
-    @Override
-    public Tenants tenants(int tableId, int columnId) {
-        return snapshot.tenants(tableId, columnId);
     }
 
     @Override

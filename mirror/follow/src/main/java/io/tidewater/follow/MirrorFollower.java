@@ -34,6 +34,8 @@ import io.tidewater.scan.cache.BoundedCache;
 import io.tidewater.scan.cache.CacheExpiry;
 import io.tidewater.scan.cache.LogHeads;
 import io.tidewater.scan.cache.Storage;
+import io.tidewater.scan.index.BucketRanks;
+import io.tidewater.scan.index.PageKeeper;
 import io.tidewater.scan.run.SplitRunner;
 import io.tidewater.scan.snapshot.AsOf;
 import io.tidewater.scan.snapshot.MirrorSnapshot;
@@ -48,6 +50,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
@@ -214,9 +217,14 @@ public final class MirrorFollower implements Mirror, AutoCloseable {
             follower.requestIndexes();
             environment.sleep(REQUESTS_PERIOD);
         });
-        loop("keep tenants' slices current", () -> {
-            follower.keepUpSlices();
+        loop("drop old changes", () -> {
+            follower.trimTails();
             environment.sleep(REQUESTS_PERIOD);
+        });
+        loop("keep pages of indexes", () -> {
+            if (!follower.keepPages()) {
+                environment.sleep(VERSIONS_PERIOD);
+            }
         });
         loop("fetch new changes", () -> {
             CompletableFuture<Void> next =
@@ -244,6 +252,11 @@ public final class MirrorFollower implements Mirror, AutoCloseable {
     /** See {@link Storage#limitFetchingAhead}. */
     public void limitFetchingAhead(IntSupplier largeRequests) {
         follower.storage().limitFetchingAhead(largeRequests);
+    }
+
+    @Override
+    public OptionalLong own(BucketRanks ranks) {
+        return follower.own(ranks);
     }
 
     /** See {@link BoundedCache#lend}. */
@@ -307,8 +320,9 @@ public final class MirrorFollower implements Mirror, AutoCloseable {
                 follower.followVersions(isClient() ? CLIENT_PERIOD : Duration.ZERO);
             }
 
-            follower.keepUpSlices();
+            follower.trimTails();
             follower.requestIndexes();
+            follower.keepPages();
             failures.clear();
         } catch (StoreException | NoAnswerException | BelowFloorException | MissingFileException e) {
             failures.put("follow the logs", describe(e));
@@ -454,12 +468,13 @@ public final class MirrorFollower implements Mirror, AutoCloseable {
         metrics.watch("memory_cache_bytes", storage.memory()::usedBytes);
         metrics.watch("memory_cache_loads_total", storage.memory()::loads);
         metrics.watch("disk_cache_bytes", storage.disk()::usedBytes);
-        Supplier<Optional<TableCaches>> caches = () -> follower.timeline().map(Timeline::caches);
-        metrics.watch("slice_loads_total", caches, now -> now.slices().loads());
         metrics.watch(
-                "slice_memory_bytes",
-                () -> storage.memory().shelterBytes() - storage.memory().roomInShelter());
-        metrics.watch("slice_disk_bytes", caches, now -> now.chunkStore().bytes());
+                "kept_page_bytes",
+                () -> follower.pageKeeper().map(PageKeeper::keptBytes).orElse(0L));
+        metrics.watch(
+                Gauges.LACKING_PAGE_BYTES, () -> follower.lackingPageBytes().orElse(0));
+        Supplier<Optional<TableCaches>> caches = () -> follower.timeline().map(Timeline::caches);
+        metrics.watch("tail_bytes", caches, now -> now.tails().bytes());
         metrics.watch("fetches_total", storage::fetches);
         metrics.watch("fetched_bytes_total", storage::bytesFetched);
         agreeing.map(Agreeing::agreement).ifPresent(agreement -> {

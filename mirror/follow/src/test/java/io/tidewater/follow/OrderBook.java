@@ -27,6 +27,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
 import java.util.Queue;
+import java.util.Random;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import org.jspecify.annotations.Nullable;
 
@@ -95,14 +96,21 @@ final class OrderBook {
             written.index(
                     table,
                     id -> new IndexDefinition(
-                            id,
-                            OWNER,
-                            child ? List.of(new Ancestor(ORDERS, ID, OWNER)) : List.of(),
-                            OptionalInt.of(child ? OWNER : TIME),
-                            COLUMNS,
-                            IndexDefinition.Origin.QUERIES,
-                            0));
+                                    id,
+                                    OWNER,
+                                    child ? List.of(new Ancestor(ORDERS, ID, OWNER)) : List.of(),
+                                    OptionalInt.of(child ? OWNER : TIME),
+                                    COLUMNS,
+                                    IndexDefinition.Origin.QUERIES,
+                                    0)
+                            .sortedByTenant());
         }
+    }
+
+    /** From now on. */
+    void keepStrays() {
+        written.amendments = new NaiveStrays(new Random(1), environment, written, 1);
+        written.commit(List.of());
     }
 
     static ScanRequest rowsOf(int table, long tenant, long since) {

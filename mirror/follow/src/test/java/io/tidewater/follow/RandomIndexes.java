@@ -11,6 +11,7 @@ import io.tidewater.table.state.Change;
 import io.tidewater.table.state.DeleteVectors;
 import io.tidewater.table.state.IndexDefinition;
 import io.tidewater.table.state.IndexRun;
+import io.tidewater.table.state.Labels;
 import io.tidewater.table.state.TableIndex;
 import io.tidewater.table.state.TableState;
 import io.tidewater.table.state.TargetFile;
@@ -65,7 +66,7 @@ final class RandomIndexes {
     private void define(TableState table, Column indexed, List<Ancestor> ancestors) {
         if (table.indexes().values().stream()
                 .noneMatch(index -> index.definition().columnId() == indexed.id())) {
-            boolean all = random.nextBoolean();
+            boolean all = random.nextInt(4) > 0;
             List<Integer> held = table.schema().columns().stream()
                     .map(Column::id)
                     .filter(id -> all
@@ -78,9 +79,10 @@ final class RandomIndexes {
                     .filter(id -> id != indexed.id() && held.contains(id) && random.nextBoolean())
                     .findFirst();
             long id = mirror.state().version().next().value();
-            mirror.commit(List.of(new Change.IndexDefined(
-                    table.id(),
-                    new IndexDefinition(id, indexed.id(), ancestors, order, held, IndexDefinition.Origin.COMMAND, 0))));
+            var index =
+                    new IndexDefinition(id, indexed.id(), ancestors, order, held, IndexDefinition.Origin.COMMAND, 0);
+            boolean byTenant = Labels.hasCodes(indexed.type()) && random.nextInt(4) > 0;
+            mirror.commit(List.of(new Change.IndexDefined(table.id(), byTenant ? index.sortedByTenant() : index)));
         }
     }
 

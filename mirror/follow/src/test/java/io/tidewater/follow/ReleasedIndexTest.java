@@ -15,6 +15,7 @@ import io.tidewater.scan.snapshot.Snapshot;
 import io.tidewater.table.RowDigest;
 import io.tidewater.table.filter.Filter;
 import io.tidewater.table.schema.Value;
+import io.tidewater.table.state.IndexRun;
 import io.tidewater.table.state.TableIndex;
 import io.tidewater.table.vector.LongVector;
 import io.tidewater.table.vector.RowBlock;
@@ -41,7 +42,7 @@ class ReleasedIndexTest {
     private final MemoryStore store = new MemoryStore();
 
     @Test
-    void itsRunsAnswerQueriesBeforeAndAfterTheyAreMerged() throws IOException {
+    void itsRunsAnswerQueriesBeforeAndAfterTheyAreBuiltAgain() throws IOException {
         try (var zip = new ZipInputStream(Resources.getResource(ReleasedIndexTest.class, "index-of-format-3.zip")
                 .openStream())) {
             for (ZipEntry entry; (entry = zip.getNextEntry()) != null; ) {
@@ -50,16 +51,18 @@ class ReleasedIndexTest {
         }
         assertThat(searchedIndex().runs()).hasSize(3);
 
-        // With so little memory a merge reads the runs, and not their files.
+        // With so little memory some are built as jobs.
         var limits = new Limits(1, 100_000, 1_000_000, 100_000, 10_000, 8, 1 << 20, 100, 8, 512);
         var apply = new ApplyWorker(
                 clock, store, new ApplyOptions("apply", MIRROR, Duration.ofSeconds(10), DAY, DAY, limits));
         for (int step = 0; step < 20; step++) {
-            List.of(Duty.LEAD, Duty.CHOOSE_INDEXES, Duty.BUILD_LARGE_INDEXES, Duty.RUN_INDEX_JOBS)
+            List.of(Duty.LEAD, Duty.CHOOSE_INDEXES, Duty.MERGE_INDEXES, Duty.BUILD_LARGE_INDEXES, Duty.RUN_INDEX_JOBS)
                     .forEach(apply::step);
+            clock.sleep(Duration.ofSeconds(1));
         }
 
-        assertThat(searchedIndex().runs()).hasSize(1);
+        assertThat(searchedIndex().runs().values()).isNotEmpty().allMatch(IndexRun::packed);
+        assertThat(searchedIndex().uncovered(apply.state().table(1))).isEmpty();
         assertThat(apply.state().table(1).indexes().values())
                 .allMatch(index -> index.definition().commanded())
                 .extracting(index -> index.definition().columnId())

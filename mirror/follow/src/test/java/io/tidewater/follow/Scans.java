@@ -43,15 +43,27 @@ final class Scans {
             if (batch != null) {
                 cursors.add(cursor);
                 assertThat(batch.size()).isBetween(1, Scan.BATCH_ROWS);
-                for (int i = 0; i < batch.size(); i++) {
-                    int row = i;
-                    rows.add(batch.columns().stream()
-                            .map(column -> value(column, row))
-                            .toList());
-                }
+                addRows(batch, rows);
             }
         }
         return rows;
+    }
+
+    static List<List<Value>> transientRows(Scan scan, int maxRows) {
+        Scan.Cursor cursor = scan.open().transientCursor(maxRows);
+        List<List<Value>> rows = new ArrayList<>();
+        for (Batch batch; (batch = cursor.next()) != null; ) {
+            assertThat(batch.size()).isBetween(1, maxRows);
+            addRows(batch, rows);
+        }
+        return rows;
+    }
+
+    private static void addRows(Batch batch, List<List<Value>> rows) {
+        for (int i = 0; i < batch.size(); i++) {
+            int row = i;
+            rows.add(batch.columns().stream().map(column -> value(column, row)).toList());
+        }
     }
 
     static List<Integer> ids(List<Column> columns) {

@@ -34,8 +34,7 @@ class ShortcutMemoryTest {
     private enum Way {
         SCANNED,
         STREAMED,
-        GATHERED,
-        SLICED
+        GATHERED
     }
 
     private record Outcome(int rows, long heldBytes, Way way) {}
@@ -93,25 +92,33 @@ class ShortcutMemoryTest {
     }
 
     @Test
-    void aSliceIsLoadedOnlyIfThereIsRoomAndIsThenCountedByTheCache() {
+    void aCoveringIndexIsStreamedWhateverRoomThereIs() {
         indexKinds();
-        ScanRequest ofKind = ScanRequest.of(1, List.of(BODY), Filter.equal(KIND, new Value.OfLong(1)));
+        for (Filter filter :
+                List.of(Filter.equal(KIND, new Value.OfLong(1)), Filter.below(KIND, new Value.OfLong(1), false))) {
+            ScanRequest ofKind = ScanRequest.of(1, List.of(BODY), filter);
 
-        assertThat(last(1 << 20, ofKind)).isEqualTo(new Outcome(1000, 0, Way.STREAMED));
-        assertThat(last(100 << 20, ofKind)).isEqualTo(new Outcome(1000, 0, Way.SLICED));
-        assertThat(last(1 << 20, ofKind)).isEqualTo(new Outcome(1000, 0, Way.SLICED));
+            assertThat(last(1 << 20, ofKind)).isEqualTo(new Outcome(1000, 0, Way.STREAMED));
+            assertThat(last(100 << 20, ofKind)).isEqualTo(new Outcome(1000, 0, Way.STREAMED));
+        }
     }
 
     @Test
-    void aCoveringIndexIsStreamedUnlessThereIsRoomForItsEntries() {
+    void theFirstRowsOfACoveringIndexAreHeldOnlyIfThereIsRoomForThem() {
         indexKinds();
-        ScanRequest ofKind = ScanRequest.of(1, List.of(BODY), Filter.below(KIND, new Value.OfLong(1), false));
+        var first = new ScanRequest(
+                1,
+                false,
+                List.of(BODY),
+                Filter.equal(KIND, new Value.OfLong(1)),
+                new TopN(ID, false, false, 900),
+                List.of());
 
-        Outcome indexed = last(100 << 20, ofKind);
+        Outcome held = last(100 << 20, first);
 
-        assertThat(indexed.way).isEqualTo(Way.GATHERED);
-        assertThat(indexed.heldBytes).isGreaterThan(1000L * BODY_BYTES);
-        assertThat(last(1 << 20, ofKind)).isEqualTo(new Outcome(indexed.rows, 0, Way.STREAMED));
+        assertThat(held.way).isEqualTo(Way.GATHERED);
+        assertThat(held.heldBytes).isGreaterThan(900L * BODY_BYTES);
+        assertThat(last(1 << 20, first)).isEqualTo(new Outcome(900, 0, Way.STREAMED));
     }
 
     @Test
@@ -142,9 +149,7 @@ class ShortcutMemoryTest {
                         Work.heldBytes(),
                         scan.counts()
                                 .index()
-                                .map(index -> index.contains("slice")
-                                        ? Way.SLICED
-                                        : scan.isExact() ? Way.GATHERED : Way.STREAMED)
+                                .map(_ -> scan.isExact() ? Way.GATHERED : Way.STREAMED)
                                 .orElse(Way.SCANNED));
             });
         }

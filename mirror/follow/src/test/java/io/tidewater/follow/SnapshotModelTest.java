@@ -70,7 +70,7 @@ class SnapshotModelTest {
         Set<String> used = new TreeSet<>();
         seeds().forEach(seed -> used.addAll(new Run(seed, 60, 8).playIndexed(80)));
         used.addAll(new Run(1, 6_000, 12_000).playIndexed(12));
-        assertThat(used).containsExactly("covering", "covering, kept", "index", "index, kept", "slice");
+        assertThat(used).containsExactly("covering", "covering, tail", "index");
     }
 
     private static final class Run {
@@ -258,7 +258,7 @@ class SnapshotModelTest {
                 scan.counts()
                         .index()
                         .ifPresent(index -> indexKindsUsed.add(index.substring(0, index.indexOf(' '))
-                                + (index.endsWith("kept as a slice") ? ", kept" : "")));
+                                + (index.endsWith("with the tail") ? ", tail" : "")));
             }
             checkLookups(snapshot, source);
             checkSplits(snapshot, source);

@@ -123,13 +123,14 @@ public final class TenantHistory {
         written.index(
                 table,
                 id -> new IndexDefinition(
-                        id,
-                        TENANT,
-                        ancestors,
-                        OptionalInt.empty(),
-                        List.of(1, 2, 3, 4),
-                        IndexDefinition.Origin.QUERIES,
-                        0));
+                                id,
+                                TENANT,
+                                ancestors,
+                                OptionalInt.empty(),
+                                List.of(1, 2, 3, 4),
+                                IndexDefinition.Origin.QUERIES,
+                                0)
+                        .sortedByTenant());
     }
 
     private void commit(int rowsOfEach, int trailingBatches) {

@@ -104,6 +104,9 @@ record TenantStatement(Snapshot snapshot, List<ScanRequest> requests, List<Expec
             Scan scan = scans.get(i);
             List<List<Value>> rows = Scans.rows(scan);
             Set<List<Value>> distinct = new HashSet<>(rows);
+            assertThat(Scans.tally(Scans.transientRows(scan, 1 + 37 * rows.size() % 100)))
+                    .as("the same rows in batches that are overwritten")
+                    .isEqualTo(Scans.tally(rows));
             String way = scan.counts().index().orElse("files");
             Supplier<String> about = () -> "scan %d of %s at %s, through %s"
                     .formatted(scans.indexOf(scan), requests, snapshot.position(), way);

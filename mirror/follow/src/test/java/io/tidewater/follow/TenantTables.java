@@ -21,13 +21,15 @@ import java.util.UUID;
 
 /**
  * Seeded traffic on tables that belong to tenants. Orders name their tenant. Lines refer to an order by its key, and events by a
- * code that several orders may have. Marks refer to lines. Values are drawn freely, so rows move, and children lack parents.
+ * code that several orders may have. Marks refer to lines. Items refer to a box, and that to an order, by their keys. Values are drawn freely, so rows move, and children lack parents.
  */
 final class TenantTables {
     static final int ORDERS = 1;
     static final int LINES = 2;
     static final int EVENTS = 3;
     static final int MARKS = 4;
+    static final int BOXES = 5;
+    static final int ITEMS = 6;
 
     static final int ID = 1;
     /** In an order its tenant, and elsewhere what refers to the parent. */
@@ -58,13 +60,17 @@ final class TenantTables {
         create(LINES, ColumnType.of(ColumnType.Kind.BIGINT), orderId, List.of(OWNER, ID));
         create(EVENTS, idType(), ColumnType.of(ColumnType.Kind.TEXT), List.of(ID));
         create(MARKS, idType(), ColumnType.of(ColumnType.Kind.TEXT), List.of(ID));
+        ColumnType boxId = idType();
+        create(BOXES, boxId, orderId, List.of(ID));
+        create(ITEMS, idType(), boxId, List.of(ID));
     }
 
     static List<Ancestor> ancestorsOf(int tableId) {
         return switch (tableId) {
-            case LINES -> List.of(new Ancestor(ORDERS, ID, OWNER));
+            case LINES, BOXES -> List.of(new Ancestor(ORDERS, ID, OWNER));
             case EVENTS -> List.of(new Ancestor(ORDERS, CODE, OWNER));
             case MARKS -> List.of(new Ancestor(LINES, CODE, OWNER), new Ancestor(ORDERS, ID, OWNER));
+            case ITEMS -> List.of(new Ancestor(BOXES, ID, OWNER), new Ancestor(ORDERS, ID, OWNER));
             default -> List.of();
         };
     }
@@ -157,7 +163,7 @@ final class TenantTables {
     }
 
     private TableSchema anyTable() {
-        return table(random.nextInt(ORDERS, MARKS + 1));
+        return table(random.nextInt(ORDERS, ITEMS + 1));
     }
 
     private TableSchema table(int id) {

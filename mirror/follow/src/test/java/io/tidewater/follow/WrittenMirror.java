@@ -63,6 +63,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
+import java.util.function.Function;
 import java.util.function.LongFunction;
 import java.util.stream.IntStream;
 
@@ -81,6 +82,9 @@ final class WrittenMirror {
     long commitMicros;
 
     long clockMillis;
+
+    /** Further changes for the same version, given what the others have made of it. */
+    Function<MirrorState, List<Change>> amendments = _ -> List.of();
 
     private final Environment environment;
     private final ChainWriter metalog;
@@ -315,7 +319,10 @@ final class WrittenMirror {
     }
 
     void commit(List<Change> changes) {
-        VersionEntry entry = VersionEntry.after(state, "test", clockMillis, Checkpoint.NONE, changes);
+        List<Change> all = new ArrayList<>(changes);
+        all.addAll(amendments.apply(
+                state.next(new Epoch(1), VersionEntry.after(state, "test", clockMillis, Checkpoint.NONE, changes))));
+        VersionEntry entry = VersionEntry.after(state, "test", clockMillis, Checkpoint.NONE, all);
         state = state.next(new Epoch(1), entry);
         versions.append(entry.encode());
     }

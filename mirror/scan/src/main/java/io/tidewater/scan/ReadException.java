@@ -59,7 +59,7 @@ public final class ReadException extends RuntimeException {
      * @param whyMissing {@link Reason#DAMAGED} for an object that cleanup cannot have removed, or else {@link Reason#EXPIRED} or
      *     {@link Reason#OVERTAKEN}
      */
-    public static <T> T translating(Function<String, Reason> whyMissing, Supplier<T> work) {
+    public static <T extends @Nullable Object> T translating(Function<String, Reason> whyMissing, Supplier<T> work) {
         try {
             return work.get();
         } catch (MissingFileException e) {

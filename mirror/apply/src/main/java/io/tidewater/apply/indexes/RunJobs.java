@@ -3,6 +3,7 @@ package io.tidewater.apply.indexes;
 import io.tidewater.apply.commit.Committer;
 import io.tidewater.apply.commit.Purge;
 import io.tidewater.apply.indexes.RunPlanner.Job;
+import io.tidewater.apply.strays.StrayBook;
 import io.tidewater.apply.work.Limits;
 import io.tidewater.table.state.Change;
 import io.tidewater.table.state.IndexRun;
@@ -36,15 +37,17 @@ public final class RunJobs {
     private final Limits limits;
     private final Committer committer;
     private final Purge purge;
+    private final StrayBook strays;
     /** The files that an index leaves out, and that queries scan. A new committer finds them again. */
     private final Set<IndexedFile> refused = ConcurrentHashMap.newKeySet();
 
     private final Set<IndexedFile> busy = new HashSet<>();
 
-    public RunJobs(Limits limits, Committer committer, Purge purge) {
+    public RunJobs(Limits limits, Committer committer, Purge purge, StrayBook strays) {
         this.limits = limits;
         this.committer = committer;
         this.purge = purge;
+        this.strays = strays;
     }
 
     /** The caller must release each, once the state has its result or it has given up. */
@@ -76,28 +79,38 @@ public final class RunJobs {
         if (index == null) {
             return Stream.empty();
         }
+        if (!job.readsFiles() && result instanceof IndexTask.Written(IndexRun merged)) {
+            strays.noteMerge(merged);
+        }
         return switch (result) {
-            case IndexTask.Written(IndexRun run) ->
-                Stream.concat(
-                        index.remove(job.replaced()),
-                        Stream.of(new Change.IndexRunAdded(job.tableId(), job.indexId(), run)));
-            case IndexTask.Refused(List<Long> files) -> refuse(index, job, files);
+            case IndexTask.Written(IndexRun run) -> publish(now, job, List.of(run));
+            case IndexTask.Refused(List<Long> files) -> {
+                refuse(job, files);
+                yield index.remove(job.replaced().stream()
+                        .filter(run -> !Collections.disjoint(run.fileIds(), files))
+                        .toList());
+            }
             case IndexTask.Unreadable failure -> dropUnreadable(index, job, failure);
             case IndexTask.Obsolete() -> Stream.empty();
         };
     }
 
-    private Stream<Change> refuse(PlacedIndex index, Job job, List<Long> files) {
+    /** The changes that put a job's runs in the place of those that it replaces. */
+    Stream<Change> publish(MirrorState now, Job job, List<IndexRun> runs) {
+        return PlacedIndex.find(now, job.tableId(), job.indexId()).stream()
+                .flatMap(index -> Stream.concat(
+                        index.remove(job.replaced()),
+                        runs.stream().map(run -> new Change.IndexRunAdded(job.tableId(), job.indexId(), run))));
+    }
+
+    void refuse(Job job, List<Long> files) {
         for (long file : files) {
             LOG.info(
                     "An index on {} leaves out file {}, whose values are too long",
-                    index.table().schema().name(),
+                    job.index().table().schema().name(),
                     file);
             refused.add(new IndexedFile(job.tableId(), job.indexId(), file));
         }
-        return index.remove(job.replaced().stream()
-                .filter(run -> !Collections.disjoint(run.fileIds(), files))
-                .toList());
     }
 
     private static Stream<Change> dropUnreadable(PlacedIndex index, Job job, IndexTask.Unreadable failure) {

@@ -50,6 +50,16 @@ public record Limits(
         return Math.clamp(keyCacheBytes / 5 * 4, sortedBytes(), parallelism * taskBytes);
     }
 
+    /** The heap in which a node holds the packed rows of its share of a build. A standby has no keys to keep. */
+    public long heldBytes(boolean onCommitter) {
+        return onCommitter ? loadBytes() : Math.clamp(keyCacheBytes * 3 / 2, loadBytes(), 4 * loadBytes());
+    }
+
+    /** The most stored bytes in such a share. Large tenants' rows are not held for long, and the committer has other work. */
+    public long shareBytes(boolean onCommitter) {
+        return onCommitter ? heldBytes(true) : heldBytes(false) * 5 / 2;
+    }
+
     /** How many runs of an index one merge reads. Each holds a decoded page. */
     public int mergedAtOnce() {
         return Math.clamp(taskBytes / (3 * MB / 2), 32, 256);
@@ -83,6 +93,21 @@ public record Limits(
     /** The rows of a round while the mirror catches up: about a second's work for one core. */
     public long sliceRows() {
         return Math.ceilDiv(roundRows, 24);
+    }
+
+    /** How many strays the state lists for one index, and how many ancestors it doubts. Each takes up to 18 bytes there. */
+    public int strays() {
+        return Math.clamp(sliceRows() / 16, 8, 1 << 16);
+    }
+
+    /** How many departed ancestors a round collects, and the committer remembers for one index. Each takes up to 100 bytes. */
+    public int departures() {
+        return (int) Math.max(4L * strays(), taskBytes / 128);
+    }
+
+    /** So many replaced rows are compared with their successors at once. */
+    public long comparedRows() {
+        return taskBytes / 256;
     }
 
     /** Runs of files larger than this are not merged again. Key runs stand in for that. */

@@ -19,7 +19,7 @@ import java.util.Set;
 
 /** The columns that name tenants. They follow from the tables' keys and indexes alone, so all nodes find the same tenant for a run. */
 final class TenantColumns {
-    /** As for slices. */
+    /** A longer list is taken for an analysis. */
     static final int MOST_VALUES = 16;
 
     /** A row that has fewer under its key is something like an order, and no tenant. */
@@ -181,12 +181,12 @@ final class TenantColumns {
                 && in.values().size() <= MOST_VALUES) {
             searches.add(new Search(new ColumnId(table, in.columnId()), in.values()));
         } else if (filter instanceof Filter.Or(List<Filter> choices)
-                && choices.stream().allMatch(TenantColumns::mayHaveSlices)) {
+                && choices.stream().allMatch(TenantColumns::mayNameTenants)) {
             choices.forEach(choice -> addSearches(table, choice, searches));
         }
     }
 
-    private static boolean mayHaveSlices(Filter choice) {
+    private static boolean mayNameTenants(Filter choice) {
         return Filter.conjuncts(choice).stream()
                 .anyMatch(term -> term instanceof Filter.In || term instanceof Filter.IsNull);
     }

@@ -1,50 +1,34 @@
 package io.tidewater.scan.run;
 
-import static java.util.Objects.requireNonNull;
-
-import io.tidewater.base.Work;
-import io.tidewater.scan.ScanCounts;
-import io.tidewater.scan.chunk.Chunk;
-import io.tidewater.scan.chunk.ChunkLayout;
-import io.tidewater.scan.column.ValueSet;
 import io.tidewater.scan.index.IndexDemand;
 import io.tidewater.scan.index.IndexGain;
-import io.tidewater.scan.index.Indexes;
-import io.tidewater.scan.index.Parents;
+import io.tidewater.scan.page.IndexView;
+import io.tidewater.scan.page.IndexedTable;
+import io.tidewater.scan.page.PageFinder;
+import io.tidewater.scan.page.PageSearch;
 import io.tidewater.scan.split.Estimates;
 import io.tidewater.scan.split.Predicate;
 import io.tidewater.scan.split.Split;
-import io.tidewater.scan.split.TableParts;
+import io.tidewater.scan.view.TableCaches;
 import io.tidewater.scan.view.TableView;
-import io.tidewater.table.filter.Filter;
 import io.tidewater.table.filter.TopN;
 import io.tidewater.table.index.IndexRequest;
 import io.tidewater.table.parquet.ParquetWriter;
 import io.tidewater.table.schema.Column;
 import io.tidewater.table.schema.ColumnType.Kind;
 import io.tidewater.table.schema.TableSchema;
-import io.tidewater.table.schema.ValueOrder;
-import io.tidewater.table.state.IndexDefinition;
-import io.tidewater.table.state.TableIndex;
 import io.tidewater.table.state.TableState;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
 
 /** Decides whether a split is read through an index, and notes the indexes that it would gain from. */
 final class IndexChoice {
     private static final long MOST_ENTRIES = 500_000;
-    private static final long FEW_ENTRIES = 4096;
     /** An entry that names a row group costs about as much as scanning this many rows. */
     private static final int ROWS_PER_POINTER = 32;
-    /** And one that holds the row as much as this many, if the caches hold those. Otherwise it is two. */
-    private static final int ROWS_PER_ENTRY = 8;
-
     /** A scan of fewer rows costs less than one request to the store. */
     private static final long WORTH_AN_INDEX = 1_000_000;
 
@@ -61,22 +45,18 @@ final class IndexChoice {
         return condition.values().listed() > 0 && condition.values().listed() <= MOST_LISTED;
     }
 
-    /**
-     * The split's rows, if an index finds them for less than a scan would. Its slices are whole, and are all that may match.
-     *
-     * @param parents for a condition, whose keys it lists, if that is known
-     */
-    static Optional<TableScan> read(
-            Split split, TableReference reference, Function<Predicate.Within, @Nullable Parents> parents) {
-        TableParts parts = reference.parts();
-        TableState table = parts.version().orElse(null);
+    /** The split's rows, if an index finds them for less than a scan would. Its slices are whole, and are all that may match. */
+    static Optional<TableScan> read(Split split, TableReference reference) {
+        TableState table = reference.parts().version().orElse(null);
+        IndexedTable indexes = reference.indexes();
         long rows = split.rows();
         int keys = Estimates.keysAskedFor(split);
         if (table == null
+                || indexes == null
                 || rows == 0
                 || (table.indexes().isEmpty() && rows < WORTH_AN_INDEX)
                 || !(split.filter() instanceof Predicate.All(List<Predicate> terms))
-                || (keys <= KeyPrefetcher.MAX_KEYS && !areOldKeysOfOneTenant(split, reference, parents))) {
+                || keys <= KeyPrefetcher.MAX_KEYS) {
             return Optional.empty();
         }
         // Files are sorted by key, so a search for many keys gains only from the index that has them together.
@@ -91,27 +71,16 @@ final class IndexChoice {
                         || conditions.stream()
                                 .anyMatch(term -> term.values().listed() < 0
                                         && TIMES.contains(term.column().type().kind())));
-        var layout = new ChunkLayout(split.table().schema(), reference.needed()::contains);
         List<Lookup> lookups = new ArrayList<>();
         for (Predicate.Within condition : conditions) {
-            Parents above = parents.apply(condition);
-            TableIndex index = Indexes.best(
-                    parts,
-                    reference.caches().of(table.id()),
-                    condition.column().id(),
-                    above == null ? List.of() : List.of(above.table()),
-                    layout.ids());
+            IndexedTable.Index index = indexes.best(condition.column().id(), List.of(), reference.needed());
             if (index != null
                     && !hasBetterIndex(reference, table, condition)
-                    && (index.definition().isChild() ? condition.values().listed() >= 0 : keys == Integer.MAX_VALUE)) {
-                var gathering = new Gathering(
-                        parts,
-                        reference.caches(),
-                        reference.reading(),
-                        new Gathering.Sought(index, condition, above, split.filter(), layout),
-                        Long.MAX_VALUE);
-                if (gathering.coveredRows() > 0 && pays(index.definition(), gathering, condition, recent, keys, rows)) {
-                    lookups.add(new Lookup(condition, gathering));
+                    && (!index.definition().byTenant() || condition.values().listed() >= 0)
+                    && (index.definition().isChild() || keys == Integer.MAX_VALUE)) {
+                var lookup = new Lookup(condition, index, index.holds(reference.needed()));
+                if (pays(lookup, recent, keys, rows)) {
+                    lookups.add(lookup);
                 }
             }
         }
@@ -119,20 +88,17 @@ final class IndexChoice {
         IndexDemand demand = reference.caches().indexDemand();
         for (Lookup lookup : lookups) {
             // The children of many tenants' parents lie all over the runs.
-            boolean together = !requireNonNull(lookup.gathering.sought().index())
-                            .definition()
-                            .isChild()
-                    || lookup.gathering.sought().parents() != null
+            boolean together = !lookup.index.definition().isChild()
                     || reference.tenantColumnId().isPresent();
             Optional<TableScan> scan = together || areFewOldKeys(lookup.condition, split, reference)
-                    ? scanOf(lookup.gathering, split, reference, recent || !together ? ROWS_PER_ENTRY : 2)
+                    ? scanOf(lookup, split, reference, recent || !together ? PageFinder.ROWS_PER_ENTRY : 2)
                     : Optional.empty();
             if (scan.isPresent()) {
                 int columnId = lookup.condition.column().id();
                 demand.insist(IndexRequest.use(table.id(), columnId));
-                if (!lookup.gathering.isCovering() && rows > WORTH_AN_INDEX && !reference.servesTenant()) {
+                if (!lookup.covering && rows > WORTH_AN_INDEX && !reference.servesTenant()) {
                     demand.note(
-                            IndexRequest.want(table.id(), columnId, layout.ids().asList()),
+                            IndexRequest.want(table.id(), columnId, heldFor(reference)),
                             Math.min(rows, scan.get().estimatedRows() * ParquetWriter.ROW_GROUP_ROWS),
                             table.liveRows());
                 }
@@ -145,13 +111,10 @@ final class IndexChoice {
                 if (spared > 0
                         && condition.column().id() != keyId
                         && lookups.stream()
-                                .noneMatch(lookup -> lookup.gathering.isCovering()
+                                .noneMatch(lookup -> lookup.covering
                                         && lookup.condition.column().equals(condition.column()))) {
                     demand.note(
-                            IndexRequest.want(
-                                    table.id(),
-                                    condition.column().id(),
-                                    layout.ids().asList()),
+                            IndexRequest.want(table.id(), condition.column().id(), heldFor(reference)),
                             spared,
                             table.liveRows());
                 }
@@ -168,54 +131,21 @@ final class IndexChoice {
                         split, reference.request().filter(), split.table().column(topN.columnId()));
     }
 
-    /** The same for a search by keys that another table has for one tenant, if this table has them all under that tenant too. */
-    static Optional<TableScan> readKeysOfTenant(
-            Split split, TableReference reference, Predicate.Within keys, ChunkScan.Tenant tenant) {
-        TableSchema schema = split.table().schema();
-        Column own = schema.column(
-                        reference.tenantColumnId().orElse(keys.column().id()))
-                .orElse(keys.column());
-        if (!schema.keyColumnIds().equals(List.of(keys.column().id()))
-                || own.id() == keys.column().id()
-                || keys.values().listed() <= 0
-                || (keys.values().listed() <= KeyPrefetcher.MAX_KEYS && isInRecentFiles(split, reference))
-                || !StatementScans.compareAlike(own.type(), tenant.column().type())) {
-            return Optional.empty();
-        }
-        var layout = new ChunkLayout(schema, reference.needed()::contains);
-        TableIndex index =
-                Indexes.best(reference.parts(), reference.caches().of(schema.id()), own.id(), List.of(), layout.ids());
-        if (index == null || index.definition().isChild()) {
-            return Optional.empty();
-        }
-        var condition = new Predicate.Within(own, ValueSet.of(ValueOrder.of(own.type()), List.of(tenant.value())));
-        var sought = new Gathering.Sought(index, condition, null, new Predicate.All(List.of(condition, keys)), layout);
-        var gathering =
-                new Gathering(reference.parts(), reference.caches(), reference.reading(), sought, Long.MAX_VALUE);
-        if (!gathering.isCovering() || gathering.coveredRows() == 0) {
-            return Optional.empty();
-        }
-        ScanCounts counts =
-                reference.parts().allSkipped().through(gathering.describe().orElseThrow());
-        var source = new ChunkScan.Source(List.of(), new ChunkScan.Tenant(own, tenant.value()), () -> counts);
-        return Work.ifAffordable(() -> gathering.read(Gathering.Limit.ofRows(Integer.MAX_VALUE), true))
-                .filter(chunks -> chunks.stream().mapToLong(Chunk::liveRows).sum()
-                        == keys.values().listed())
-                .map(chunks -> ChunkScan.of(chunks, split.filter(), split.columns(), source, reference.reading()));
+    private static List<Integer> heldFor(TableReference reference) {
+        TableSchema table = reference.parts().table().schema();
+        return table.columns().stream()
+                .map(Column::id)
+                .filter(id ->
+                        reference.needed().contains(id) || table.keyColumnIds().contains(id))
+                .toList();
     }
 
     /** @param recent whether a scan would read only recent files, which the caches hold */
-    private static boolean pays(
-            IndexDefinition index,
-            Gathering gathering,
-            Predicate.Within condition,
-            boolean recent,
-            int keys,
-            long rows) {
+    private static boolean pays(Lookup lookup, boolean recent, int keys, long rows) {
         if (keys < Integer.MAX_VALUE) {
-            return gathering.isCovering() && rows > WORTH_AN_INDEX;
+            return lookup.covering && rows > WORTH_AN_INDEX;
         }
-        return !recent || index.commanded() || (gathering.isCovering() && isSearch(condition));
+        return !recent || lookup.index.definition().commanded() || (lookup.covering && isSearch(lookup.condition));
     }
 
     /** A tenant's rows are fewer than those of a value that its query also filters by. */
@@ -225,15 +155,6 @@ final class IndexChoice {
                 && table.indexes().values().stream()
                         .anyMatch(index -> index.definition().columnId() == columnId
                                 && index.definition().isChild());
-    }
-
-    private static boolean areOldKeysOfOneTenant(
-            Split split, TableReference reference, Function<Predicate.Within, @Nullable Parents> parents) {
-        return reference.tenantColumnId().isPresent()
-                && split.filter()
-                        .conditions()
-                        .anyMatch(term -> term instanceof Predicate.Within keys && parents.apply(keys) != null)
-                && !isInRecentFiles(split, reference);
     }
 
     /** Each key takes a page of its own. Finding those pages for too many would read all links, and fill the caches with them. */
@@ -248,50 +169,36 @@ final class IndexChoice {
     }
 
     /** Empty if it proves too large, or the index damaged. */
-    private static Optional<TableScan> scanOf(
-            Gathering gathering, Split split, TableReference reference, int rowsPerEntry) {
-        ScanCounts counts =
-                reference.parts().allSkipped().through(gathering.describe().orElseThrow());
-        var source = new ChunkScan.Source(
-                List.of(),
-                tenantOf(
-                        gathering.sought().condition().column(),
-                        reference.request().filter()),
-                () -> counts);
-        long spared = Math.min(gathering.coveredRows(), split.rows());
-        if (gathering.isCovering()) {
-            long most = Math.max(FEW_ENTRIES, spared / rowsPerEntry);
-            return Optional.ofNullable(gathering.unlessStopped(gathering::entries))
-                    .filter(_ -> gathering.mayHaveAtMost(most))
-                    .map(_ -> new RunScan(gathering, split.columns(), source, reference.caches(), reference.reading())
-                            .settled())
-                    .filter(_ -> !gathering.foundIndexDamaged());
+    private static Optional<TableScan> scanOf(Lookup lookup, Split split, TableReference reference, int rowsPerEntry) {
+        boolean listed = lookup.condition.values().listed() >= 0;
+        IndexView view = lookup.covering && listed ? lookup.index.view() : lookup.index.viewWithoutTail();
+        PageSearch search =
+                PageFinder.ofValues(view, lookup.condition, lookup.covering ? split.filter() : lookup.condition);
+        long spared = Math.min(view.coveredRows(), split.rows());
+        long most = lookup.covering
+                ? Math.max(PageFinder.FEW_ENTRIES, spared / rowsPerEntry)
+                : Math.clamp(spared / ROWS_PER_POINTER, PageFinder.FEW_ENTRIES, MOST_ENTRIES);
+        if (search == null || !search.mayHaveAtMost(most)) {
+            return Optional.empty();
         }
-        var limit = Gathering.Limit.ofRows(Math.clamp(spared / ROWS_PER_POINTER, FEW_ENTRIES, MOST_ENTRIES));
-        return Work.ifAffordable(() -> gathering.read(limit, true))
-                .map(chunks -> ChunkScan.of(chunks, Predicate.All.TRUE, split.columns(), source, reference.reading()));
+        TableCaches caches = reference.caches();
+        if (lookup.covering) {
+            return Optional.of(new PageScan(
+                    List.of(search), List.of(), split.columns(), Long.MAX_VALUE, caches, reference.reading()));
+        }
+        return Optional.ofNullable(search.withRowGroups(split, most, reference.reading()))
+                .map(named -> new SplitScan(
+                                named.split(),
+                                caches.view(split.table()),
+                                reference.reading(),
+                                reference.parts().allSkipped().through(view.describe(false)))
+                        .expecting(named.rows()));
     }
 
-    /** Null unless the filter allows the column only one value. */
-    private static ChunkScan.@Nullable Tenant tenantOf(Column column, Filter filter) {
-        return switch (filter) {
-            case Filter.In in
-            when in.columnId() == column.id() && in.values().size() == 1 ->
-                new ChunkScan.Tenant(column, in.values().getFirst());
-            case Filter.And(List<Filter> terms) ->
-                terms.stream()
-                        .map(term -> tenantOf(column, term))
-                        .filter(Objects::nonNull)
-                        .findFirst()
-                        .orElse(null);
-            default -> null;
-        };
-    }
-
-    private record Lookup(Predicate.Within condition, Gathering gathering) {
+    private record Lookup(Predicate.Within condition, IndexedTable.Index index, boolean covering) {
         /** Higher for the lookup that is likely to leave less to read. */
         double promise() {
-            return gathering.coveredRows() * (gathering.isCovering() ? 1.25 : 1) * (1 - condition.selectivity());
+            return index.coveredRows() * (covering ? 1.25 : 1) * (1 - condition.selectivity());
         }
     }
 }

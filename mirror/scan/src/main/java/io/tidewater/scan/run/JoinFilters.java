@@ -2,10 +2,12 @@ package io.tidewater.scan.run;
 
 import io.tidewater.scan.Scan;
 import io.tidewater.scan.column.ValueSet;
+import io.tidewater.scan.page.JoinKeys;
 import io.tidewater.scan.split.Estimates;
 import io.tidewater.scan.split.Predicate;
 import io.tidewater.table.parquet.ParquetWriter;
 import io.tidewater.table.schema.Column;
+import io.tidewater.table.schema.ValueOrder;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -101,13 +103,24 @@ final class JoinFilters {
     private void narrowByValues(Reduction reduction, Supplier<Optional<ValueSet>> sourceValues) {
         TableScan source = scans.get(reduction.source);
         TableScan target = scans.get(reduction.target);
-        if (target instanceof ChunkScan held
-                && (source.estimatedRows() > held.estimatedRows() / 2
-                        || (source instanceof ChunkScan other && other.isMostOfTenantOf(held)))) {
+        if (target instanceof PageScan && source.estimatedRows() > target.estimatedRows() / 2) {
             return;
         }
-        if (target instanceof RunScan && source.estimatedRows() > target.estimatedRows() / 2) {
-            return;
+        if (source instanceof HeldScan held && held.holds(reduction.sourceColumn)) {
+            if (target instanceof PageScan pages && ValueOrder.of(reduction.sourceColumn.type()) != ValueOrder.FLOATS) {
+                JoinKeys keys = held.keys(reduction.sourceColumn);
+                if (keys != null) {
+                    scans.set(reduction.target, pages.narrowed(reduction.targetColumn, keys));
+                }
+                return;
+            }
+            // Sorting the values would cost more than joining a small table whole.
+            if (held.estimatedRows() > FEW_VALUES
+                    && target instanceof SplitScan unfound
+                    && unfound.rowsRead() < VALUES_PER_JOINED_ROW * held.estimatedRows()
+                    && unfound.rowsRead() <= ParquetWriter.ROW_GROUP_ROWS) {
+                return;
+            }
         }
         sourceValues
                 .get()
@@ -119,22 +132,9 @@ final class JoinFilters {
     private TableScan narrowed(Reduction reduction, Predicate.Within term) {
         TableReference reference = references.get(reduction.target);
         return switch (scans.get(reduction.target)) {
-            case SplitScan unfound ->
-                scans.get(reduction.source) instanceof ChunkScan held
-                        ? reference.narrowed(
-                                unfound,
-                                term,
-                                held.tenant(),
-                                held.asParents(
-                                        references
-                                                .get(reduction.source)
-                                                .parts()
-                                                .table()
-                                                .schema(),
-                                        reduction.sourceColumn))
-                        : reference.narrowed(unfound, term, null, null);
-            case RunScan stored -> stored.narrowed(term);
-            case ChunkScan held -> held.narrowed(term);
+            case SplitScan unfound -> reference.narrowed(unfound, term);
+            case PageScan pages -> pages.narrowed(term, Long.MAX_VALUE);
+            case HeldScan held -> held;
             case FoundScan found -> found.narrowed(term);
         };
     }

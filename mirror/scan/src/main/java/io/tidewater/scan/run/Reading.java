@@ -11,6 +11,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** One statement's access to files. */
 public final class Reading implements Cancellation {
@@ -37,7 +38,7 @@ public final class Reading implements Cancellation {
     }
 
     /** Runs work that reads files, so that it can be cancelled while it waits and fails with a {@link ReadException}. */
-    public <T> T run(Supplier<T> work) {
+    public <T extends @Nullable Object> T run(Supplier<T> work) {
         return ReadException.translating(storage::whyMissing, () -> Waits.checking(storage.environment(), this, work));
     }
 

@@ -1,13 +1,11 @@
 package io.tidewater.scan.run;
 
-import com.google.common.primitives.ImmutableIntArray;
+import com.google.common.collect.Lists;
 import io.tidewater.scan.RowTest;
 import io.tidewater.scan.Scan;
 import io.tidewater.scan.ScanRequest;
 import io.tidewater.scan.column.ValueSet;
 import io.tidewater.scan.run.JoinFilters.Reduction;
-import io.tidewater.scan.split.TableParts;
-import io.tidewater.scan.view.TableCaches;
 import io.tidewater.table.filter.SemiJoin;
 import io.tidewater.table.parquet.ParquetWriter;
 import io.tidewater.table.schema.Column;
@@ -19,7 +17,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.OptionalInt;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -42,54 +39,33 @@ public final class StatementScans {
     /** Estimates are rough, so a side is tried even if it looks this many times too large. */
     private static final int ESTIMATE_SLACK = 2;
     /** Joining so many rows in memory costs less than narrowing them first. */
-    private static final int FEW_ROWS = 64;
+    private static final int FEW_ROWS = Scan.BATCH_ROWS;
 
-    private final List<TableReference> references = new ArrayList<>();
+    private final List<TableReference> references;
     private final List<TableScan> scans = new ArrayList<>();
 
-    private StatementScans() {}
+    private StatementScans(List<TableReference> references) {
+        this.references = references;
+    }
 
-    /**
-     * @param needed for each request, the ids of all columns that the statement reads of it
-     * @param inMemory for a request's place in the list, the rows that pass its filter, if they are at hand
-     * @param tenantColumns for the same, the id of the column that finds a tenant's rows, by its own values or by a parent's
-     */
-    public static List<Scan> open(
-            List<ScanRequest> requests,
-            List<TableParts> tables,
-            List<ImmutableIntArray> needed,
-            IntFunction<@Nullable ChunkScan> inMemory,
-            IntFunction<OptionalInt> tenantColumns,
-            TableCaches caches,
-            Reading reading) {
-        var statement = new StatementScans();
-        boolean servesTenant = false;
-        for (int i = 0; i < requests.size(); i++) {
-            servesTenant |= tenantColumns.apply(i).isPresent();
+    /** @param opened for a place in the list, the scan of its first rows, if that has been made */
+    public static List<Scan> open(List<TableReference> references, IntFunction<@Nullable TableScan> opened) {
+        var statement = new StatementScans(references);
+        for (int i = 0; i < references.size(); i++) {
+            TableReference reference = references.get(i);
+            TableScan scan = opened.apply(i);
+            statement.scans.add(scan != null ? scan : sifted(reference.best(reference.open()), reference.request()));
         }
-        for (int i = 0; i < requests.size(); i++) {
-            var reference = new TableReference(
-                    requests.get(i),
-                    needed.get(i),
-                    tenantColumns.apply(i),
-                    servesTenant,
-                    tables.get(i),
-                    caches,
-                    reading);
-            statement.references.add(reference);
-            ChunkScan held = inMemory.apply(i);
-            statement.scans.add(sifted(reference.best(held != null ? held : reference.open()), requests.get(i)));
-        }
-        statement.reduce(reductions(requests, tables));
-        for (int i = 0; i < requests.size(); i++) {
+        statement.reduce(reductions(references));
+        for (int i = 0; i < references.size(); i++) {
             if (statement.scans.get(i) instanceof SplitScan unfound) {
                 statement.references.get(i).inTurn(unfound).prefetchKeys();
                 unfound.readAhead();
-            } else if (statement.scans.get(i) instanceof RunScan stored) {
+            } else if (statement.scans.get(i) instanceof PageScan stored) {
                 stored.awaitTurn();
             }
         }
-        for (int i = 0; i < requests.size(); i++) {
+        for (int i = 0; i < references.size(); i++) {
             statement.findAhead(i);
         }
         return Collections.unmodifiableList(statement.scans);
@@ -128,16 +104,16 @@ public final class StatementScans {
                 && !scan.sweeps();
     }
 
-    private static List<Reduction> reductions(List<ScanRequest> requests, List<TableParts> tables) {
+    private static List<Reduction> reductions(List<TableReference> references) {
         List<Reduction> reductions = new ArrayList<>();
-        for (int target = 0; target < requests.size(); target++) {
-            for (SemiJoin join : requests.get(target).semiJoins()) {
+        for (int target = 0; target < references.size(); target++) {
+            for (SemiJoin join : references.get(target).request().semiJoins()) {
                 var reduction = new Reduction(
                         join.otherScan(),
-                        tables.get(join.otherScan()).table().column(join.otherColumnId()),
+                        references.get(join.otherScan()).parts().table().column(join.otherColumnId()),
                         target,
-                        tables.get(target).table().column(join.columnId()));
-                if (requests.get(target).topN() == null
+                        references.get(target).parts().table().column(join.columnId()));
+                if (references.get(target).request().topN() == null
                         && compareAlike(
                                 reduction.sourceColumn().type(),
                                 reduction.targetColumn().type())) {
@@ -153,7 +129,7 @@ public final class StatementScans {
         var filters = new JoinFilters(references, scans);
         long[] rowsPassedOn = new long[scans.size()];
         while (true) {
-            open.removeIf(reduction -> !mayShrink(scans.get(reduction.target())));
+            open.removeIf(reduction -> !mayShrink(reduction));
             if (open.isEmpty()) {
                 return;
             }
@@ -165,8 +141,8 @@ public final class StatementScans {
                 scans.set(source, references.get(source).inTurn(unfound).findAtMost(Long.MAX_VALUE));
             } else if (scans.get(source) instanceof SplitScan unfound && isWorthFinding(unfound, useful)) {
                 scans.set(source, references.get(source).inTurn(unfound).findAtMost(MAX_JOIN_VALUES));
-            } else if (scans.get(source) instanceof RunScan stored && hasLargerTarget(stored, useful)) {
-                scans.set(source, stored.found());
+            } else if (scans.get(source) instanceof PageScan stored && hasLargerTarget(stored, useful)) {
+                scans.set(source, stored.held(Lists.transform(useful, Reduction::sourceColumn)));
             }
             Map<Column, Optional<ValueSet>> values = new HashMap<>();
             rowsPassedOn[source] = scans.get(source).estimatedRows();
@@ -204,14 +180,18 @@ public final class StatementScans {
     private long weightOf(int index) {
         return scans.get(index) instanceof SplitScan unfound
                         && references.get(index).tenantColumnId().isPresent()
-                        && scans.stream().anyMatch(scan -> scan instanceof RunScan || scan instanceof ChunkScan)
+                        && scans.stream().anyMatch(scan -> scan instanceof PageScan || scan instanceof HeldScan)
                 ? unfound.rowsRead()
                 : scans.get(index).estimatedRows();
     }
 
     /** The number of found rows may count hidden ones, so neither here nor above does it decide what becomes of another scan. */
-    private static boolean mayShrink(TableScan scan) {
-        return !(scan instanceof ChunkScan) || scan.estimatedRows() > FEW_ROWS;
+    private boolean mayShrink(Reduction reduction) {
+        return switch (scans.get(reduction.target())) {
+            case HeldScan _ -> false;
+            case PageScan pages -> pages.estimatedRows() > FEW_ROWS && !pages.isNarrowedOn(reduction.targetColumn());
+            case SplitScan _, FoundScan _ -> true;
+        };
     }
 
     /** Whether values of the two types are equal exactly when their physical forms are. */

@@ -3,7 +3,7 @@ package io.tidewater.scan.run;
 import com.google.common.primitives.ImmutableIntArray;
 import io.tidewater.scan.ScanRequest;
 import io.tidewater.scan.column.ValueSet;
-import io.tidewater.scan.index.Parents;
+import io.tidewater.scan.page.IndexedTable;
 import io.tidewater.scan.split.Part;
 import io.tidewater.scan.split.Predicate;
 import io.tidewater.scan.split.Split;
@@ -20,21 +20,28 @@ import io.tidewater.table.schema.Column;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One table of a statement. It makes the table's scan, through an index where one helps.
  *
- * @param servesTenant whether any table of the statement has a tenant's column. Such a statement asks for no other index.
+ * @param needed the ids of all columns that the statement reads of it
+ * @param tenantColumnId the column that finds a tenant's rows, by its own values or by a parent's
+ * @param servesTenant whether any table of the statement has such a column. Such a statement asks for no other index.
+ * @param indexes absent for a feed
  */
-record TableReference(
+public record TableReference(
         ScanRequest request,
         ImmutableIntArray needed,
         OptionalInt tenantColumnId,
         boolean servesTenant,
         TableParts parts,
+        @Nullable IndexedTable indexes,
         TableCaches caches,
         Reading reading) {
+    private static final long MOST_ROWS_FOR_A_LIST = 1_000_000;
+
     TableScan open() {
         Predicate filter = SplitPlanner.filterOf(parts.table(), request);
         int[] keys = keyHashes(filter);
@@ -43,7 +50,7 @@ record TableReference(
         }
         Split split = SplitPlanner.plan(parts, request, filter);
         TableView view = caches.view(parts.table());
-        Optional<TableScan> indexed = IndexChoice.read(split, this, _ -> null);
+        Optional<TableScan> indexed = IndexChoice.read(split, this);
         if (indexed.isPresent()) {
             return indexed.get();
         }
@@ -52,6 +59,29 @@ record TableReference(
             AwaitedIndexes.delay(scan, parts, caches);
         }
         return scan;
+    }
+
+    /** Its rows, with these columns too, if they are few and quick to find. Otherwise null. */
+    public @Nullable HeldScan heldIfFew(List<Column> joinColumns, int mostRows) {
+        List<Integer> ids = Stream.concat(
+                        request.columnIds().stream(), joinColumns.stream().map(Column::id))
+                .toList();
+        var wider = ScanRequest.of(request.tableId(), ids, request.filter());
+        TableScan scan =
+                new TableReference(wider, needed, tenantColumnId, servesTenant, parts, indexes, caches, reading).open();
+        if (scan instanceof SplitScan unfound) {
+            if (unfound.rowsRead() > MOST_ROWS_FOR_A_LIST) {
+                return null;
+            }
+            unfound.prefetchKeys();
+        }
+        return scan.awaitsIndex()
+                ? null
+                : HeldScan.of(
+                        scan,
+                        ids.stream().map(parts.table()::column).toList(),
+                        request.columnIds().size(),
+                        mostRows);
     }
 
     /** The scan's first rows, if the request has a top-N. */
@@ -65,18 +95,8 @@ record TableReference(
         }
         return switch (scan) {
             case SplitScan unfound -> inTurn(unfound).findBest(topN);
-            case RunScan stored -> {
-                TableScan found = stored.findBest(topN, parts.table().column(topN.columnId()));
-                yield stored.foundIndexDamaged()
-                        ? best(new SplitScan(
-                                SplitPlanner.plan(parts, request),
-                                caches.view(parts.table()),
-                                reading,
-                                parts.allSkipped()))
-                        : found;
-            }
-            case ChunkScan held -> held.best(topN, parts.table().column(topN.columnId()));
-            case FoundScan _ -> scan;
+            case PageScan pages -> pages.best(topN).held(List.of());
+            case FoundScan _, HeldScan _ -> scan;
         };
     }
 
@@ -120,17 +140,11 @@ record TableReference(
     }
 
     /** The scan with the values that the other side of a join has. */
-    TableScan narrowed(
-            SplitScan scan, Predicate.Within values, ChunkScan.@Nullable Tenant tenant, @Nullable Parents parents) {
+    TableScan narrowed(SplitScan scan, Predicate.Within values) {
         SplitScan narrowed = scan.narrowed(values);
         boolean mayGain = values.values().listed() > 0
-                && (tenant == null ? scan.estimatedRows() : scan.rowsRead()) > ParquetWriter.ROW_GROUP_ROWS;
-        Optional<TableScan> indexed = mayGain
-                ? IndexChoice.read(narrowed.split(), this, term -> term.equals(values) ? parents : null)
-                : Optional.empty();
-        if (indexed.isEmpty() && tenant != null) {
-            indexed = IndexChoice.readKeysOfTenant(narrowed.split(), this, values, tenant);
-        }
+                && (tenantColumnId.isEmpty() ? scan.estimatedRows() : scan.rowsRead()) > ParquetWriter.ROW_GROUP_ROWS;
+        Optional<TableScan> indexed = mayGain ? IndexChoice.read(narrowed.split(), this) : Optional.empty();
         if (indexed.isEmpty() && tenantColumnId.isEmpty()) {
             AwaitedIndexes.delay(narrowed, parts, caches);
         }

@@ -8,9 +8,6 @@ import io.tidewater.scan.Cancellation;
 import io.tidewater.scan.ReadException;
 import io.tidewater.scan.Scan;
 import io.tidewater.scan.ScanRequest;
-import io.tidewater.scan.slice.SliceScans;
-import io.tidewater.scan.slice.TablesAtBatch;
-import io.tidewater.scan.slice.Tenants;
 import io.tidewater.scan.split.PageChoice;
 import io.tidewater.scan.split.Part;
 import io.tidewater.scan.split.PartTree;
@@ -18,14 +15,15 @@ import io.tidewater.scan.split.Split;
 import io.tidewater.scan.split.SplitPlanner;
 import io.tidewater.scan.split.TableAt;
 import io.tidewater.scan.split.TableParts;
+import io.tidewater.scan.tenant.TenantScans;
 import io.tidewater.scan.view.TableCaches;
+import io.tidewater.scan.view.TablesAtBatch;
 import io.tidewater.table.filter.Filter;
 import io.tidewater.table.metalog.ChangeColumns;
 import io.tidewater.table.metalog.SchemaChange;
 import io.tidewater.table.metalog.Segment;
 import io.tidewater.table.metalog.Step;
 import io.tidewater.table.metalog.TableSteps;
-import io.tidewater.table.metalog.Truncation;
 import io.tidewater.table.metalog.Watermark;
 import io.tidewater.table.parquet.DataFile;
 import io.tidewater.table.schema.Attributes;
@@ -39,6 +37,7 @@ import io.tidewater.table.state.Extent;
 import io.tidewater.table.state.Feed;
 import io.tidewater.table.state.FeedPage;
 import io.tidewater.table.state.MirrorState;
+import io.tidewater.table.state.Progress;
 import io.tidewater.table.state.Span;
 import io.tidewater.table.state.TableState;
 import java.time.Instant;
@@ -70,9 +69,6 @@ public final class MirrorSnapshot implements Snapshot, TablesAtBatch {
     private final Set<Integer> whole = ConcurrentHashMap.newKeySet();
 
     private final Supplier<Map<Integer, TableState>> foreseen = Suppliers.memoize(this::foresee);
-    private final Supplier<List<TableState>> indexed = Suppliers.memoize(() -> state().tables().values().stream()
-            .filter(table -> !table.indexes().isEmpty())
-            .toList());
 
     /** A table's feed at this position: some steps, and those of the spans that follow them. */
     private record FeedAt(Feed start, Iterable<Span> rest) {}
@@ -198,38 +194,17 @@ public final class MirrorSnapshot implements Snapshot, TablesAtBatch {
     public List<Scan> scan(List<ScanRequest> requests, Cancellation cancellation) {
         List<ScanRequest> retained = new ArrayList<>(requests);
         retained.replaceAll(this::withinFeed);
-        return SliceScans.open(retained, request -> readable(request, cancellation), this, caches, cancellation);
+        return TenantScans.open(retained, request -> readable(request, cancellation), this, caches, cancellation);
     }
 
     @Override
-    public long compactedBatch() {
-        return version.compacted().batch().value();
+    public Progress applied() {
+        return version.applied();
     }
 
     @Override
-    public Position compactedPosition() {
-        return version.compacted().position();
-    }
-
-    @Override
-    public List<TableState> indexedTables() {
-        return indexed.get();
-    }
-
-    @Override
-    public Tenants tenants(int tableId, int columnId) {
-        return caches.slices().tenants(this, tableId, columnId);
-    }
-
-    @Override
-    public long plainlyPendingAfter(int tableId) {
-        long after = compactedBatch();
-        for (Span span : spans) {
-            if (span.steps(tableId).stream().anyMatch(Truncation.class::isInstance)) {
-                after = Math.max(after, span.end().batch().value());
-            }
-        }
-        return after;
+    public Iterable<Span> spans() {
+        return spans;
     }
 
     @Override
@@ -290,10 +265,7 @@ public final class MirrorSnapshot implements Snapshot, TablesAtBatch {
     public void sweepCaches() {
         caches.sweep(this::has, id -> parts(id).all());
         caches.sweepDeletes(version);
-        caches.indexReader()
-                .sweep(version.tables().values().stream()
-                        .flatMap(table -> table.indexes().values().stream())
-                        .flatMap(index -> index.runs().values().stream()));
+        caches.runPages().sweep(version.tables());
     }
 
     private TableParts listTable(int tableId) {

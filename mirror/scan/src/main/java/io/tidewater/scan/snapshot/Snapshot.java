@@ -5,7 +5,6 @@ import io.tidewater.scan.Cancellation;
 import io.tidewater.scan.ReadException;
 import io.tidewater.scan.Scan;
 import io.tidewater.scan.ScanRequest;
-import io.tidewater.scan.slice.Tenants;
 import io.tidewater.scan.split.Split;
 import io.tidewater.table.schema.Attributes;
 import io.tidewater.table.schema.TableSchema;
@@ -50,11 +49,6 @@ public interface Snapshot {
      */
     default Object definition(int tableId, Set<Integer> columnIds) {
         return tables();
-    }
-
-    /** What this node holds of the tenants that a column names. */
-    default Tenants tenants(int tableId, int columnId) {
-        return Tenants.NONE;
     }
 
     /** Whether a read of a table's feed can fail for where it begins. */

@@ -178,7 +178,7 @@ final class CachedGroup {
         masks.clear();
     }
 
-    private ColumnVector read(Column column, Scratch numbers, Scratch strings) {
+    ColumnVector read(Column column, Scratch numbers, Scratch strings) {
         ColumnVector vector = file.decode(source -> column.type().isLong() || !file.hasLargeGroups()
                 ? layout.read(source, column, numbers, strings)
                 : Waits.holding(

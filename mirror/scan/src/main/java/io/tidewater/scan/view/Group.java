@@ -14,6 +14,7 @@ import io.tidewater.table.schema.Column;
 import io.tidewater.table.schema.TableSchema;
 import io.tidewater.table.vector.ColumnVector;
 import io.tidewater.table.vector.Mask;
+import io.tidewater.table.vector.Scratch;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -79,6 +80,11 @@ public final class Group implements Predicate.Rows {
     /** For a column that is resolved already. */
     public ColumnVector stored(Column column) {
         return cached.column(column).vector();
+    }
+
+    /** Decodes a column without caching it. Its numbers or codes are borrowed, and its strings are the caller's to keep. */
+    public ColumnVector readOnce(Column column, Scratch numbers) {
+        return cached.read(part.resolve(column), numbers, Scratch.NONE);
     }
 
     /** True only if what is cached shows at once that no row has one of the values. */

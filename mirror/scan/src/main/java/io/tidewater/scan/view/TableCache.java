@@ -258,7 +258,7 @@ public final class TableCache {
         DataFile file = part.file();
         long recency = part.recency();
         BooleanSupplier recent = () -> isRecent(recency) && isInUse();
-        // Every slice needs the pending changes, so scans of recent files must not push them out.
+        // Every query needs the pending changes, so scans of recent files must not push them out.
         CachedBytes bytes = part instanceof Part.Pending
                 ? CachedBytes.sheltered(storage, file, recent)
                 : new CachedBytes(storage, file, recent);

@@ -1,13 +1,13 @@
 package io.tidewater.scan.view;
 
-import com.google.common.collect.Iterables;
 import io.tidewater.scan.cache.Storage;
-import io.tidewater.scan.chunk.ChunkStore;
 import io.tidewater.scan.index.IndexDemand;
-import io.tidewater.scan.index.IndexReader;
-import io.tidewater.scan.slice.Slices;
+import io.tidewater.scan.index.RunPages;
+import io.tidewater.scan.page.IndexedTables;
 import io.tidewater.scan.split.Part;
 import io.tidewater.scan.split.TableAt;
+import io.tidewater.scan.tail.Tails;
+import io.tidewater.scan.tenant.SearchedColumns;
 import io.tidewater.table.state.DeleteVectors;
 import io.tidewater.table.state.Deletes;
 import io.tidewater.table.state.MirrorState;
@@ -17,26 +17,26 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /** The caches of the tables that queries have used lately. Any other table costs this node nothing but its metadata. */
 public final class TableCaches {
     private final Object loading = new Object();
     private final Storage storage;
     private final DeleteVectors vectors;
-    private final IndexReader indexReader;
+    private final RunPages runPages;
     private final IndexDemand indexDemand;
-    private final ChunkStore chunkStore;
-    private final Slices slices;
+    private final Tails tails;
+    private final IndexedTables indexedTables;
+    private final SearchedColumns searchedColumns = new SearchedColumns();
     private final Map<Integer, TableCache> tables = new ConcurrentHashMap<>();
 
     public TableCaches(Storage storage, DeleteVectors vectors) {
         this.storage = storage;
         this.vectors = vectors;
-        indexReader = new IndexReader(storage);
+        runPages = new RunPages(storage);
         indexDemand = new IndexDemand(storage.environment());
-        chunkStore = new ChunkStore(storage);
-        slices = new Slices(this);
+        tails = new Tails(this);
+        indexedTables = new IndexedTables(this);
     }
 
     /** Stands for the loading of the logs that these caches belong to, without keeping them alive. */
@@ -48,20 +48,30 @@ public final class TableCaches {
         return storage;
     }
 
-    public IndexReader indexReader() {
-        return indexReader;
+    public RunPages runPages() {
+        return runPages;
     }
 
     public IndexDemand indexDemand() {
         return indexDemand;
     }
 
-    public ChunkStore chunkStore() {
-        return chunkStore;
+    public Tails tails() {
+        return tails;
     }
 
-    public Slices slices() {
-        return slices;
+    public IndexedTables indexedTables() {
+        return indexedTables;
+    }
+
+    public SearchedColumns searchedColumns() {
+        return searchedColumns;
+    }
+
+    /** Drops the changes that queries no longer need. For one thread at a time. */
+    public void trimTails(TablesAtBatch served) {
+        tails.trim(served, id -> of(id).isInUse());
+        indexedTables.clear();
     }
 
     public TableCache of(int tableId) {
@@ -85,7 +95,7 @@ public final class TableCaches {
     public void sweep(IntPredicate exists, IntFunction<List<Part>> current) {
         tables.forEach((id, table) -> {
             if (exists.test(id)) {
-                table.sweep(Iterables.concat(current.apply(id), slices.partsInUse(id)));
+                table.sweep(current.apply(id));
             } else if (table.isInUse()) {
                 table.sweep(List.of());
             } else {
@@ -107,9 +117,9 @@ public final class TableCaches {
     }
 
     public void release() {
-        slices.release();
-        chunkStore.release();
-        indexReader.sweep(Stream.empty());
+        tails.release();
+        indexedTables.clear();
+        runPages.release();
         tables.values().forEach(TableCache::release);
     }
 }

@@ -222,6 +222,10 @@ public final class TableView {
         return cache.deletes().stored(target);
     }
 
+    public boolean hasDeletesAtHand(Part.Target target) {
+        return cache.deletes().vectors().isAtHand(target.deletes());
+    }
+
     public void readIndexAhead(Part part) {
         file(part).readIndexAhead();
     }

@@ -27,23 +27,48 @@ final class ColumnCoder {
         this.dictionary = dictionary;
     }
 
+    /** Decides for all rows together whether their new strings get codes. */
+    void learn(ColumnBuffer column) {
+        StringTable source = column.table();
+        if (source != null && !source.equals(dictionary) && bringsAny(column, translationOf(source))) {
+            var _ = code(column, new long[column.size()]);
+        }
+    }
+
+    private static boolean bringsAny(ColumnBuffer column, int[] known) {
+        int[] codes = column.codes();
+        for (int row = 0; row < column.size(); row++) {
+            if (known[codes[row]] == 0 && !column.isNull(row)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private int[] translationOf(StringTable source) {
+        int[] known = translations.get(source);
+        if (known == null || known.length < source.size()) {
+            known = Arrays.copyOf(known == null ? new int[0] : known, source.size() + source.size() / 8);
+            translations.put(source, known);
+        }
+        return known;
+    }
+
     /** Gives each row that is not NULL its code, or returns false. */
     boolean code(ColumnBuffer column, long[] codes) {
         StringTable source = column.table();
         if (source != null) {
             int[] given = column.codes();
+            if (!source.equals(dictionary) && translateKnown(given, column.size(), translationOf(source), codes)) {
+                return true;
+            }
             for (int row = 0; row < column.size(); row++) {
                 codes[row] = given[row];
             }
             if (source.equals(dictionary)) {
                 return true;
             }
-            int[] known = translations.get(source);
-            if (known == null || known.length < source.size()) {
-                known = Arrays.copyOf(known == null ? new int[0] : known, source.size() + source.size() / 8);
-                translations.put(source, known);
-            }
-            return translate(column, source, known, codes);
+            return translate(column, source, translationOf(source), codes);
         }
         if (rowsToSkip > 0) {
             rowsToSkip -= column.size();
@@ -53,6 +78,17 @@ final class ColumnCoder {
         boolean coded = intern(column, own, codes) && translate(column, own, new int[own.size()], codes);
         rowsToSkip = coded || own.size() < FEW_STRETCHES ? 0 : (long) PATIENCE * column.size();
         return coded;
+    }
+
+    /** Returns whether the dictionary has them all. */
+    private static boolean translateKnown(int[] given, int rows, int[] known, long[] codes) {
+        int signs = 0;
+        for (int row = 0; row < rows; row++) {
+            int code = known[given[row]] - 1;
+            codes[row] = code;
+            signs |= code;
+        }
+        return signs >= 0;
     }
 
     private static boolean intern(ColumnBuffer column, StringTable into, long[] codes) {

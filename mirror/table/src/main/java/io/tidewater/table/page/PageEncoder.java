@@ -54,6 +54,19 @@ public final class PageEncoder {
         return encode(buffers);
     }
 
+    /**
+     * Adds to the dictionaries the coded strings of many rows, if those repeat. A small page alone would not show that. All of the
+     * rows must get into pages.
+     */
+    public void learn(List<ColumnBuffer> columns) {
+        for (int place = 0; place < coders.length; place++) {
+            ColumnCoder coder = coders[place];
+            if (coder != null) {
+                coder.learn(columns.get(place));
+            }
+        }
+    }
+
     /** @param columns one for each of the layout's, which are left as they are */
     public EncodedPage encode(List<ColumnBuffer> columns) {
         int rows = columns.getFirst().size();
@@ -81,14 +94,7 @@ public final class PageEncoder {
     }
 
     private static long decodedBytes(ColumnBuffer column) {
-        long bytes = (long) Long.BYTES * column.size();
-        if (column.isLong()) {
-            return bytes;
-        }
-        for (int row = 0; row < column.size(); row++) {
-            bytes += column.length(row);
-        }
-        return bytes;
+        return (long) Long.BYTES * column.size() + (column.isLong() ? 0 : column.stringBytes(0, column.size()));
     }
 
     private static ColumnStats bounds(Column column, ColumnBuffer values) {

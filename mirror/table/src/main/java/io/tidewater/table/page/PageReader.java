@@ -53,6 +53,12 @@ public final class PageReader {
         hasFront = false;
     }
 
+    /** Lets go of the open page's source. */
+    public void close() {
+        part = null;
+        slotsInUse = 0;
+    }
+
     public int rows() {
         return rows;
     }

@@ -113,19 +113,7 @@ public final class ParquetWriter {
     /** Lays the file out one row group after another, which suits one that is read whole and soon replaced. */
     public EncodedFile finish() {
         endLastGroup();
-        return laidOut(ChunkOrder.byGroup(groups.size(), columns.size()), false, true);
-    }
-
-    /** The same without the standard footer, for a small file that only Tidewater reads. The writer then starts on the next. */
-    public EncodedFile finishPage() {
-        endLastGroup();
-        EncodedFile page = laidOut(ChunkOrder.byGroup(groups.size(), columns.size()), false, false);
-        file.resize(MAGIC.length);
-        groups.clear();
-        written.clear();
-        writtenRows = 0;
-        largestGroupBytes = 0;
-        return page;
+        return laidOut(ChunkOrder.byGroup(groups.size(), columns.size()), false);
     }
 
     /** Lays the file out one column after another, so that a column's chunks can be fetched together. */
@@ -135,7 +123,7 @@ public final class ParquetWriter {
                 .filter(column -> keyColumnIds.contains(columns.get(column).id()))
                 .boxed()
                 .toList();
-        return laidOut(ChunkOrder.byColumn(groups.size(), columns.size(), keyColumns), true, true);
+        return laidOut(ChunkOrder.byColumn(groups.size(), columns.size(), keyColumns), true);
     }
 
     private void endLastGroup() {
@@ -147,7 +135,7 @@ public final class ParquetWriter {
         }
     }
 
-    private EncodedFile laidOut(List<ChunkOrder.Cell> order, boolean byColumn, boolean standard) {
+    private EncodedFile laidOut(List<ChunkOrder.Cell> order, boolean byColumn) {
         int indexOffset = MAGIC.length;
         for (ChunkOrder.Cell cell : order) {
             List<ChunkEncoder.Written> chunks = written.get(cell.group());
@@ -163,11 +151,9 @@ public final class ParquetWriter {
         byte[] index = new FileIndex(moved).encode();
         var tail = new ByteOutput();
         tail.write(index);
-        if (standard) {
-            groups.forEach(group -> footer.addRowGroup(group.rows(), written.get(group.index())));
-            footer.writeTo(tail, writtenRows);
-            tail.write(MAGIC);
-        }
+        groups.forEach(group -> footer.addRowGroup(group.rows(), written.get(group.index())));
+        footer.writeTo(tail, writtenRows);
+        tail.write(MAGIC);
 
         byte[] bytes = Arrays.copyOf(MAGIC, indexOffset + tail.size());
         for (ChunkOrder.Cell cell : order) {

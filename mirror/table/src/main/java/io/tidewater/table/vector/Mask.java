@@ -52,6 +52,11 @@ public final class Mask {
         return rows.contains(row);
     }
 
+    /** Whether it hides any of so many rows from one on. */
+    public boolean hidesAny(int first, int length) {
+        return count > 0 && (length == 1 ? rows.contains(first) : rows.intersects(first, (long) first + length));
+    }
+
     public Mask union(Mask other) {
         if (other.isEmpty()) {
             return this;

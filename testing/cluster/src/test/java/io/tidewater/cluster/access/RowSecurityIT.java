@@ -32,6 +32,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -221,17 +222,21 @@ class RowSecurityIT {
 
     /** The owner has the policy's filter written out, since only its EXPLAIN has counts. */
     @Test
-    void aTenantsRowsAndThePublicOnesAreReadFromSlices() throws SQLException {
+    @Timeout(180)
+    void aTenantsRowsAndThePublicOnesAreReadThroughItsIndex() throws SQLException {
         update(source, """
                 CREATE TABLE papers (id int PRIMARY KEY, shop int, is_public bool);
-                INSERT INTO papers SELECT i, i % 100, i <= 10 FROM generate_series(1, 1000) i""");
+                INSERT INTO papers SELECT i, i % 100, i <= 10 FROM generate_series(1, 10000) i""");
         cluster.awaitPostgres();
         try (Connection owner = cluster.mirror("live")) {
             String sql = "SELECT count(*) FROM papers WHERE is_public OR shop = ";
-            for (int shop = 1; shop < 100; shop++) {
-                assertThat(rows(owner, sql + shop)).containsExactly(shop <= 10 ? "19" : "20");
+            for (boolean indexed = false; !indexed; ) {
+                indexed = rows(owner, "EXPLAIN ANALYZE " + sql + 5).stream()
+                        .anyMatch(line -> line.contains("covering index on shop"));
+                for (int shop = 1; shop < 100; shop++) {
+                    assertThat(rows(owner, sql + shop)).containsExactly(shop <= 10 ? "109" : "110");
+                }
             }
-            assertThat(rows(owner, "EXPLAIN ANALYZE " + sql + 5)).anyMatch(line -> line.contains("slice"));
         }
     }
 

@@ -167,7 +167,7 @@ class PortalIT {
                 .isEmpty();
     }
 
-    /** Once a tenant has slices, a tiny one is yielded whole. */
+    /** A scan of few rows is not narrowed by its joins. */
     private static boolean grew(List<Long> before, List<Long> after) {
         return IntStream.range(0, before.size()).anyMatch(scan -> after.get(scan) > Math.max(before.get(scan), 64));
     }

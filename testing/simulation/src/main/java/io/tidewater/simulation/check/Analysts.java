@@ -159,8 +159,7 @@ public final class Analysts {
                 table.id(), feed, Lists.transform(columns, Column::id), condition.filter(), null, List.of());
         Scan scan = snapshot.scan(List.of(request), Cancellation.NONE).getFirst();
         String route = scan.counts().index().orElse("");
-        // A slice goes on naming the index that it was loaded from.
-        indexedScans += route.contains("index on") && !route.endsWith("kept as a slice") ? 1 : 0;
+        indexedScans += route.contains("index on") ? 1 : 0;
         List<List<Optional<Value>>> rows = rowsOf(scan);
         return () -> Promise.requireSameRows(
                 rows,

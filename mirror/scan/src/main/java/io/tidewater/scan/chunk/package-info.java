@@ -1,2 +1,0 @@
-/** Rows that have been gathered from many files into memory. */
-package io.tidewater.scan.chunk;

@@ -1,0 +1,18 @@
+package io.tidewater.scan.page;
+
+import io.tidewater.scan.column.ValueTest;
+import io.tidewater.scan.column.Verdict;
+import io.tidewater.table.page.ColumnBuffer;
+import io.tidewater.table.schema.Column;
+
+/** Up to {@link io.tidewater.table.page.Blocks#ROWS} rows of a page or of a tail, some of which are chosen. */
+interface Block {
+    /** Appends a column's values in the first so many of these rows, which ascend. */
+    void read(Column column, int[] rows, int count, ColumnBuffer into);
+
+    /** What is known without reading any values. */
+    Verdict verdict(Column column, ValueTest test);
+
+    /** The piece of the tail that a row is in, as {@link io.tidewater.scan.tail.TailWindow} counts them. */
+    int pieceOf(int row);
+}

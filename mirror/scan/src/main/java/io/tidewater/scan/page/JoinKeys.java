@@ -1,0 +1,197 @@
+package io.tidewater.scan.page;
+
+import static java.util.Objects.requireNonNull;
+
+import io.tidewater.base.Work;
+import io.tidewater.scan.column.ValueSet;
+import io.tidewater.scan.tail.Codes;
+import io.tidewater.table.codec.Words;
+import io.tidewater.table.schema.ValueOrder;
+import io.tidewater.table.vector.BytesVector;
+import io.tidewater.table.vector.ColumnVector;
+import io.tidewater.table.vector.LongVector;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The different values of a join column, without NULL, numbered as they were added. Unlike a {@link ValueSet} it is made without
+ * sorting. Adding must end before any other thread reads it. It does not suit floats.
+ */
+public final class JoinKeys {
+    private static final int LEAST_CAPACITY = 8;
+    private static final int BYTES_PER_KEY = 28;
+
+    private long[] codes = {};
+
+    /** The number of a key plus one, by open addressing. At most half are in use. */
+    private int[] slots = {};
+
+    private int shift;
+    private int size;
+    private long least = Long.MAX_VALUE;
+    private long greatest = Long.MIN_VALUE;
+
+    /** Absent for numbers, which are their own codes. */
+    private byte @Nullable [] data;
+
+    private int[] offsets = {};
+
+    public JoinKeys(boolean isLong, int expected) {
+        data = isLong ? null : new byte[0];
+        resize(Math.max(expected, LEAST_CAPACITY));
+    }
+
+    public int size() {
+        return size;
+    }
+
+    /** The {@link Codes} of the keys, at the start of an array that must not be written to. */
+    public long[] codes() {
+        return codes;
+    }
+
+    /** False only if they are numbers, and none lies within the bounds. */
+    boolean mayMeet(long min, long max) {
+        return size > 0 && (data != null || (least <= max && greatest >= min));
+    }
+
+    /** Adds the first so many rows. */
+    public void addAll(ColumnVector vector, int count) {
+        for (int row = 0; row < count; row++) {
+            if (!vector.isNull(row)) {
+                add(vector, row);
+            }
+        }
+    }
+
+    void add(ColumnVector vector, int row) {
+        if (size == codes.length) {
+            resize(2 * size);
+        }
+        long code = Codes.of(vector, row);
+        int slot = slotOf(code, vector, row);
+        if (slots[slot] == 0) {
+            if (vector instanceof BytesVector strings) {
+                addBytes(strings, row);
+            }
+            codes[size++] = code;
+            slots[slot] = size;
+            least = Math.min(least, code);
+            greatest = Math.max(greatest, code);
+        }
+    }
+
+    private void addBytes(BytesVector strings, int row) {
+        byte[] held = requireNonNull(data);
+        int end = Math.addExact(offsets[size], strings.length(row));
+        if (end > held.length) {
+            int length = Math.clamp(Math.max(2L * held.length, 16L * codes.length), end, Integer.MAX_VALUE - 8);
+            Work.charge(length - held.length);
+            held = Arrays.copyOf(held, length);
+            data = held;
+        }
+        System.arraycopy(strings.data(), strings.start(row), held, offsets[size], strings.length(row));
+        offsets[size + 1] = end;
+    }
+
+    /** The number of a row's value, or -1. */
+    int numberOf(ColumnVector vector, int row) {
+        return vector.isNull(row) ? -1 : slots[slotOf(Codes.of(vector, row), vector, row)] - 1;
+    }
+
+    /** Keeps those of the rows whose value is a key, which the vector has in their order. A parent's children take one search. */
+    int retain(ColumnVector vector, int[] rows, int count) {
+        int kept = 0;
+        int passes = 0;
+        if (vector instanceof LongVector(long[] values, long[] nulls) && nulls == null) {
+            for (int i = 0; i < count; i++) {
+                if (i == 0 || values[i] != values[i - 1]) {
+                    passes = Math.min(1, slots[slotOf(values[i], vector, i)]);
+                }
+                rows[kept] = rows[i];
+                kept += passes;
+            }
+            return kept;
+        }
+        for (int i = 0; i < count; i++) {
+            if (i == 0 || vector.isNull(i) || vector.isNull(i - 1) || !Codes.equal(vector, i, i - 1)) {
+                passes = numberOf(vector, i) < 0 ? 0 : 1;
+            }
+            rows[kept] = rows[i];
+            kept += passes;
+        }
+        return kept;
+    }
+
+    /** Sets the numbers of the keys among the first so many rows, and returns how many were not set before. */
+    public int mark(ColumnVector vector, int count, BitSet numbers) {
+        int marked = 0;
+        for (int row = 0; row < count; row++) {
+            int key = numberOf(vector, row);
+            if (key >= 0 && !numbers.get(key)) {
+                numbers.set(key);
+                marked++;
+            }
+        }
+        return marked;
+    }
+
+    /** Those whose numbers are not set. */
+    public JoinKeys without(BitSet numbers) {
+        var rest = new JoinKeys(data == null, size - numbers.cardinality());
+        ColumnVector all = numbers.cardinality() == size ? LongVector.of() : vector();
+        for (int key = numbers.nextClearBit(0); key < size; key = numbers.nextClearBit(key + 1)) {
+            rest.add(all, key);
+        }
+        return rest;
+    }
+
+    /** The same for a scan of files. */
+    public ValueSet toValueSet(ValueOrder order) {
+        return ValueSet.ofVectors(order, List.of(vector()));
+    }
+
+    public ColumnVector vector() {
+        return data == null
+                ? LongVector.of(Arrays.copyOf(codes, size))
+                : new BytesVector(data, Arrays.copyOf(offsets, size + 1), null, null);
+    }
+
+    /** The slot that has the value, or the free one where it belongs. */
+    private int slotOf(long code, ColumnVector vector, int row) {
+        int slot = home(code);
+        for (int key; (key = slots[slot]) != 0; slot = (slot + 1) & (slots.length - 1)) {
+            if (codes[key - 1] == code && (data == null || hasBytes(key - 1, (BytesVector) vector, row))) {
+                break;
+            }
+        }
+        return slot;
+    }
+
+    private boolean hasBytes(int key, BytesVector strings, int row) {
+        int length = strings.length(row);
+        return offsets[key + 1] - offsets[key] == length
+                && Words.equal(requireNonNull(data), offsets[key], strings.data(), strings.start(row), length);
+    }
+
+    private int home(long code) {
+        return (int) ((code * 0x9E3779B97F4A7C15L) >>> shift);
+    }
+
+    private void resize(int capacity) {
+        Work.charge((long) BYTES_PER_KEY * (capacity - codes.length));
+        codes = Arrays.copyOf(codes, capacity);
+        offsets = data == null ? offsets : Arrays.copyOf(offsets, capacity + 1);
+        slots = new int[4 * Integer.highestOneBit(capacity - 1)];
+        shift = Long.numberOfLeadingZeros(slots.length - 1);
+        for (int key = 0; key < size; key++) {
+            int slot = home(codes[key]);
+            while (slots[slot] != 0) {
+                slot = (slot + 1) & (slots.length - 1);
+            }
+            slots[slot] = key + 1;
+        }
+    }
+}

@@ -1,0 +1,199 @@
+package io.tidewater.scan.page;
+
+import io.tidewater.scan.column.Verdict;
+import io.tidewater.scan.index.PageList;
+import io.tidewater.scan.split.Predicate;
+import io.tidewater.table.codec.CorruptDataException;
+import io.tidewater.table.index.IndexPages;
+import io.tidewater.table.page.Blocks;
+import io.tidewater.table.page.BoundsOfPages;
+import io.tidewater.table.page.ColumnBuffer;
+import io.tidewater.table.parquet.MissingFileException;
+import io.tidewater.table.schema.Column;
+import io.tidewater.table.state.Labels;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One thread's share of a {@link PagePass}, block by block. It chooses a block's rows by their labels, their parents' keys and the
+ * filter, and then masks them. Only those that are left have their other columns unpacked.
+ */
+final class Walk {
+    private static final int NO_UNIT = -1;
+
+    private final PagePass pass;
+    private final PageSearch search;
+    private final Masks.Rows wanted;
+    private final Buffers buffers = Buffers.take();
+    private final PageBlock pageBlock = new PageBlock(buffers.reader);
+    private final BlockFilter filter;
+    private Predicate bound = Predicate.All.TRUE;
+    private @Nullable BlockFilter boundFilter;
+    private boolean backwards;
+
+    private Block block = pageBlock;
+    private int count;
+    private int unit = NO_UNIT;
+    private int page;
+    private int blocksLeft;
+    private boolean hasOneLabel;
+    private boolean isLoaded;
+    private RowsByFile.@Nullable Stretches noted;
+    private boolean finishedLast;
+
+    Walk(PagePass pass, Masks.Rows wanted) {
+        this.pass = pass;
+        this.wanted = wanted;
+        search = pass.search();
+        filter = BlockFilter.of(search.filter());
+    }
+
+    /** Takes each page's last block first. */
+    void goBackwards() {
+        backwards = true;
+    }
+
+    /** One more condition for the blocks to come, in place of the last. */
+    void bound(Predicate term) {
+        if (!term.equals(bound)) {
+            bound = term;
+            boundFilter = BlockFilter.of(term);
+        }
+    }
+
+    Buffers buffers() {
+        return buffers;
+    }
+
+    /** How many rows of its block are left. */
+    int count() {
+        return count;
+    }
+
+    /** Whether no other walk has or will have a unit. */
+    boolean finishedLast() {
+        return finishedLast;
+    }
+
+    /** Appends a column of the first so many rows that are left. */
+    void read(Column column, int rows, ColumnBuffer into) {
+        block.read(column, buffers.rows, rows, into);
+    }
+
+    /** All that are left, in a buffer that holds until it moves on. */
+    ColumnBuffer read(Column column) {
+        return buffers.tested(block, column, buffers.rows, count);
+    }
+
+    void skip(int rows) {
+        count -= rows;
+        System.arraycopy(buffers.rows, rows, buffers.rows, 0, count);
+    }
+
+    /** Moves to the next block that has any rows. Returns false at the end. */
+    boolean next() {
+        count = 0;
+        while (count == 0) {
+            if (blocksLeft > 0) {
+                nextBlock();
+            } else if (!nextUnit()) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    /** Nothing that it has read holds any longer. */
+    void close() {
+        buffers.giveBack();
+    }
+
+    private boolean nextUnit() {
+        if (unit != NO_UNIT) {
+            finishedLast = pass.finish(noted);
+            noted = null;
+        }
+        unit = pass.take();
+        if (unit == NO_UNIT) {
+            return false;
+        }
+        page = unit - pass.tailBlocks();
+        if (page < 0) {
+            int first = unit * Blocks.ROWS;
+            block = new TailBlock(search.tail(), first);
+            int rows = PageBlock.chooseAll(Math.min(Blocks.ROWS, search.tail().size() - first), buffers.rows);
+            count = mask(passing(rows));
+        } else if (boundFilter == null || bound.verdict(search.pages().statistics(page)) != Verdict.NONE) {
+            open();
+        }
+        return true;
+    }
+
+    private void open() {
+        PageList pages = search.pages();
+        BoundsOfPages.Integers labels = pages.directory(page).integerBounds(Labels.LABEL.id());
+        hasOneLabel = search.labels().length == 0
+                || (labels != null && labels.least(pages.page(page)) == labels.greatest(pages.page(page)));
+        block = pageBlock;
+        isLoaded = false;
+        try {
+            pass.open(page, buffers.reader);
+            blocksLeft = buffers.reader.blocks();
+        } catch (CorruptDataException | MissingFileException e) {
+            pass.noteDamage(page, e);
+        }
+    }
+
+    private void nextBlock() {
+        int number = backwards ? --blocksLeft : buffers.reader.blocks() - blocksLeft--;
+        pageBlock.moveTo(number);
+        int rows;
+        try {
+            rows = hasOneLabel
+                    ? PageBlock.chooseAll(buffers.reader.rows(number), buffers.rows)
+                    : pageBlock.chooseLabelled(search.labels(), buffers);
+            rows = passing(rows);
+            if (rows > 0 && !isLoaded) {
+                // Damage must show before any row of the page is given.
+                pass.columns().forEach(buffers.reader::column);
+                isLoaded = true;
+                noted = pass.notesRows() ? new RowsByFile.Stretches() : null;
+            }
+        } catch (CorruptDataException | MissingFileException e) {
+            pass.noteDamage(page, e);
+            blocksLeft = 0;
+            return;
+        }
+        if (rows > 0) {
+            long[] places =
+                    buffers.read(0, block, IndexPages.FILE, buffers.rows, rows).numbers();
+            long[] fileRows =
+                    buffers.read(1, block, IndexPages.ROW, buffers.rows, rows).numbers();
+            RunFiles files = search.view().filesOf(search.pages().run(page));
+            count = mask(files.retainLive(places, fileRows, buffers.rows, rows, noted));
+            pass.noteMasked(rows - count);
+        }
+    }
+
+    private int passing(int chosen) {
+        int left = chosen;
+        if (left > 0 && boundFilter != null) {
+            left = boundFilter.retain(block, buffers.rows, left, buffers);
+        }
+        left = left == 0 ? 0 : filter.retain(block, buffers.rows, left, buffers);
+        List<PageSearch.KeyTerm> terms = search.keyTerms();
+        for (int i = 0; i < terms.size() && left > 0; i++) {
+            Column column = terms.get(i).column();
+            JoinKeys keys = terms.get(i).keys();
+            left = page < 0 || pageBlock.mayHave(column, keys)
+                    ? keys.retain(
+                            buffers.tested(block, column, buffers.rows, left).view(), buffers.rows, left)
+                    : 0;
+        }
+        return left;
+    }
+
+    private int mask(int rows) {
+        return rows == 0 ? 0 : Masks.retain(wanted, search.view(), block, rows, buffers);
+    }
+}

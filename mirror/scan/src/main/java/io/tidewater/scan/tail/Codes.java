@@ -1,0 +1,52 @@
+package io.tidewater.scan.tail;
+
+import io.tidewater.table.codec.Words;
+import io.tidewater.table.vector.BytesVector;
+import io.tidewater.table.vector.ColumnVector;
+import io.tidewater.table.vector.LongVector;
+
+/** The {@linkplain io.tidewater.table.state.Labels#code codes} of single rows, by which a tail is searched. */
+public final class Codes {
+    /** Stands for NULL. Values may have it too. */
+    public static final long OF_NULL = Long.MIN_VALUE;
+
+    private Codes() {}
+
+    /** For a row that is not NULL. */
+    public static long of(ColumnVector vector, int row) {
+        return switch (vector) {
+            case LongVector numbers -> numbers.values()[row];
+            case BytesVector strings -> Words.hash(strings.data(), strings.start(row), strings.end(row));
+        };
+    }
+
+    /** Whether two rows that are not NULL have the same value. */
+    public static boolean equal(ColumnVector vector, int row, int other) {
+        return switch (vector) {
+            case LongVector numbers -> numbers.values()[row] == numbers.values()[other];
+            case BytesVector strings ->
+                strings.entry(row) == strings.entry(other)
+                        || (strings.length(row) == strings.length(other)
+                                && Words.equal(
+                                        strings.data(),
+                                        strings.start(row),
+                                        strings.data(),
+                                        strings.start(other),
+                                        strings.length(row)));
+        };
+    }
+
+    /** The hash of a code, and so of a key's first column. */
+    static long hash(long code) {
+        long spread = code * 0x9E3779B97F4A7C15L;
+        return spread ^ spread >>> 29;
+    }
+
+    static long hashOfKey(ColumnVector[] key, int row) {
+        long hash = hash(of(key[0], row));
+        for (int i = 1; i < key.length; i++) {
+            hash = Words.mix(hash + of(key[i], row));
+        }
+        return hash;
+    }
+}

@@ -1,0 +1,32 @@
+package io.tidewater.scan.tail;
+
+import io.tidewater.table.vector.ColumnVector;
+import java.util.Arrays;
+
+/**
+ * One row group of a pending segment, as a tail holds it.
+ *
+ * @param columns in the order of the tail's layout
+ */
+record Piece(Batches batches, TailColumn[] columns) {
+    /**
+     * The batches that a piece and its neighbours come from: one, or several that were compacted. A tail is cut only between these.
+     *
+     * @param afterPosition where the batch before them ends
+     * @param firstPosition that of their first change to the table
+     */
+    record Batches(long after, long through, long afterPosition, long firstPosition) {}
+
+    boolean hasKey(int row, ColumnVector[] key, int keyRow) {
+        for (int i = 0; i < key.length; i++) {
+            if (!columns[i].has(row, key[i], keyRow)) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    long retainedBytes() {
+        return Arrays.stream(columns).mapToLong(TailColumn::retainedBytes).sum();
+    }
+}
