@@ -50,6 +50,9 @@ record PlannedRun(ShipmentTable table, Kind kind, int from, int to) {
     }
 
     private boolean merges(Limits limits) {
-        return estimatedBytes() < (kind == Kind.INSERTS ? limits.settledBytes() : limits.largestRunBytes());
+        // Compaction goes by live bytes, and many of the inserted rows have been replaced.
+        return kind == Kind.INSERTS
+                ? estimatedBytes() / 2 < limits.settledBytes()
+                : estimatedBytes() < limits.largestRunBytes();
     }
 }
