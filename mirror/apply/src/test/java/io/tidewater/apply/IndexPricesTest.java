@@ -75,12 +75,21 @@ class IndexPricesTest {
         assertThat(want(SEEN_AT, IndexRequest.AMPLE_SCANS)).containsExactly(OWNER, SEEN_AT);
     }
 
-    /** Returns the columns that are indexed then. */
+    @Test
+    void searchesOfRangesGetNoIndexThatWouldBeSortedByTenant() {
+        assertThat(want(IndexRequest.want(PROJECTS, BODY, List.of()).forRanges(true), IndexRequest.AMPLE_SCANS))
+                .isEmpty();
+        assertThat(want(IndexRequest.want(PROJECTS, SEEN_AT, List.of()).forRanges(true), IndexRequest.AMPLE_SCANS))
+                .containsExactly(SEEN_AT);
+    }
+
     private List<Integer> want(int column, double sparedScans) {
-        IndexRequests.send(
-                mirror.clock,
-                mirror.objects,
-                IndexRequest.want(PROJECTS, column, List.of()).sparing(sparedScans));
+        return want(IndexRequest.want(PROJECTS, column, List.of()), sparedScans);
+    }
+
+    /** Returns the columns that are indexed then. */
+    private List<Integer> want(IndexRequest request, double sparedScans) {
+        IndexRequests.send(mirror.clock, mirror.objects, request.sparing(sparedScans));
         mirror.round();
         return mirror.state().table(PROJECTS).indexes().values().stream()
                 .map(index -> index.definition().columnId())

@@ -98,6 +98,9 @@ record IndexDesigner(Workbench bench, IndexBudget budget, IndexPrices prices) {
                         && (forPolicy
                                 || variety.repeats()
                                 || former.filter(IndexDefinition::byTenant).isPresent()));
+        if (byTenant && request.ofRanges()) {
+            return Optional.empty();
+        }
         return choices.stream()
                 .map(columns -> held(schema, column.id(), columns))
                 .filter(held -> held.size() <= mostColumns && sample.estimatedBytes(held) <= room)

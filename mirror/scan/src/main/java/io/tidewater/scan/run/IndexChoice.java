@@ -114,7 +114,8 @@ final class IndexChoice {
                                 .noneMatch(lookup -> lookup.covering
                                         && lookup.condition.column().equals(condition.column()))) {
                     demand.note(
-                            IndexRequest.want(table.id(), condition.column().id(), heldFor(reference)),
+                            IndexRequest.want(table.id(), condition.column().id(), heldFor(reference))
+                                    .forRanges(condition.values().listed() < 0),
                             spared,
                             table.liveRows());
                 }

@@ -12,6 +12,7 @@ import java.util.OptionalInt;
  * @param ancestors as in {@link io.tidewater.table.state.IndexDefinition}
  * @param orderColumnId the column that most of the queries' windows are on
  * @param sparedScans what the wanted index would have saved since the node last asked, in scans of the whole table
+ * @param ofRanges whether the searches are for ranges of values, which an index by tenant does not serve
  */
 public record IndexRequest(
         Kind kind,
@@ -21,7 +22,8 @@ public record IndexRequest(
         String damagedObject,
         List<Ancestor> ancestors,
         OptionalInt orderColumnId,
-        double sparedScans) {
+        double sparedScans,
+        boolean ofRanges) {
     /** So many scans repay any index. */
     public static final int AMPLE_SCANS = 32;
 
@@ -46,7 +48,7 @@ public record IndexRequest(
     }
 
     private IndexRequest(Kind kind, int tableId, int columnId, List<Integer> heldColumnIds, String damagedObject) {
-        this(kind, tableId, columnId, heldColumnIds, damagedObject, List.of(), OptionalInt.empty(), 0);
+        this(kind, tableId, columnId, heldColumnIds, damagedObject, List.of(), OptionalInt.empty(), 0, false);
     }
 
     public static IndexRequest want(int tableId, int columnId, List<Integer> heldColumnIds) {
@@ -71,16 +73,31 @@ public record IndexRequest(
 
     public IndexRequest orderedBy(int orderId) {
         return new IndexRequest(
-                kind, tableId, columnId, heldColumnIds, damagedObject, ancestors, OptionalInt.of(orderId), sparedScans);
+                kind,
+                tableId,
+                columnId,
+                heldColumnIds,
+                damagedObject,
+                ancestors,
+                OptionalInt.of(orderId),
+                sparedScans,
+                ofRanges);
     }
 
     /** For a child table, whose column refers to the first of these. */
     public IndexRequest under(List<Ancestor> way) {
-        return new IndexRequest(kind, tableId, columnId, heldColumnIds, damagedObject, way, orderColumnId, sparedScans);
+        return new IndexRequest(
+                kind, tableId, columnId, heldColumnIds, damagedObject, way, orderColumnId, sparedScans, ofRanges);
     }
 
     public IndexRequest sparing(double scans) {
-        return new IndexRequest(kind, tableId, columnId, heldColumnIds, damagedObject, ancestors, orderColumnId, scans);
+        return new IndexRequest(
+                kind, tableId, columnId, heldColumnIds, damagedObject, ancestors, orderColumnId, scans, ofRanges);
+    }
+
+    public IndexRequest forRanges(boolean ranges) {
+        return new IndexRequest(
+                kind, tableId, columnId, heldColumnIds, damagedObject, ancestors, orderColumnId, sparedScans, ranges);
     }
 
     byte[] encode() {
@@ -93,6 +110,7 @@ public record IndexRequest(
         out.writeList(ancestors, ancestor -> ancestor.writeTo(out));
         out.writeOptional(orderColumnId);
         out.writeVarLong(Math.round(sparedScans * PARTS_PER_SCAN));
+        out.writeBoolean(ofRanges);
         return out.toChecksummedBytes();
     }
 
@@ -107,6 +125,7 @@ public record IndexRequest(
                 in.readString(),
                 in.remaining() == 0 ? List.of() : in.readList(() -> Ancestor.readFrom(in)),
                 in.remaining() == 0 ? OptionalInt.empty() : in.readOptionalInt(),
-                in.remaining() == 0 ? 0 : in.readVarLong() / PARTS_PER_SCAN);
+                in.remaining() == 0 ? 0 : in.readVarLong() / PARTS_PER_SCAN,
+                in.remaining() > 0 && in.readBoolean());
     }
 }
