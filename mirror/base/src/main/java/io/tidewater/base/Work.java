@@ -44,6 +44,7 @@ public final class Work {
     private long held;
     private long taken;
     private long steps;
+    private long spareBytes = GRAIN_BYTES;
     private boolean optional;
     private boolean ended;
 
@@ -145,6 +146,22 @@ public final class Work {
         });
     }
 
+    /** For a task that charges and releases up to so much again and again. The budget does not hear of each time. */
+    public static void runRepeating(long bytes, Runnable task) {
+        if (!CURRENT.isBound()) {
+            task.run();
+            return;
+        }
+        Work work = CURRENT.get();
+        long before = work.spareBytes;
+        work.spareBytes = bytes;
+        try {
+            task.run();
+        } finally {
+            work.spareBytes = before;
+        }
+    }
+
     /** For a shortcut. Empty if it gives null, or the budget cannot {@linkplain MemoryAccount#trySpare spare} what it needs. */
     public static <T> Optional<T> ifAffordable(Supplier<@Nullable T> shortcut) {
         if (!CURRENT.isBound()) {
@@ -199,7 +216,7 @@ public final class Work {
         long wanted = LongMath.saturatedAdd(held, bytes);
         if (wanted - FREE_BYTES > taken) {
             var _ = proveStack(SPARE_FRAMES);
-            long more = Math.max(wanted - FREE_BYTES - taken, GRAIN_BYTES);
+            long more = Math.max(wanted - FREE_BYTES - taken, Math.max(GRAIN_BYTES, spareBytes / 4));
             if (!(optional ? MemoryAccount.STATEMENTS.trySpare(more) : MemoryAccount.STATEMENTS.tryTake(more))) {
                 end(new MemoryAccount.Exhausted());
                 return;
@@ -212,7 +229,7 @@ public final class Work {
     private void shrinkTo(long bytes) {
         held = Math.clamp(bytes, 0, held);
         long spare = taken - Math.max(0, held - FREE_BYTES);
-        if (spare > GRAIN_BYTES) {
+        if (spare > spareBytes) {
             var _ = proveStack(SPARE_FRAMES);
             MemoryAccount.STATEMENTS.giveBack(spare);
             taken -= spare;

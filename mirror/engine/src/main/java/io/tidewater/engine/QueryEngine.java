@@ -35,6 +35,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -199,6 +200,21 @@ public final class QueryEngine implements AutoCloseable {
             pace.noteSmallAnswer();
         }
         return answer;
+    }
+
+    /** The same for long work, which waits for a place in the heavy lane and has a share of its threads. */
+    public @Nullable HeldRows inJavaAsHeavy(RunningQuery query, Supplier<@Nullable HeldRows> task) {
+        heavyRuns.increment();
+        query.noteSlow();
+        query.usePace(pace);
+        var ended = new AtomicBoolean();
+        Supplier<@Nullable Outcome> run = () -> {
+            HeldRows rows = admission.<@Nullable HeldRows>sharingHeavyThreads(query, pace, task);
+            ended.set(true);
+            return rows;
+        };
+        Outcome first = admission.trial(Stage.HEAVY, query, run);
+        return (HeldRows) (ended.get() ? first : admission.<@Nullable Outcome>turn(Stage.LONG, query, run));
     }
 
     /** Whether it answers so many small queries that large work must leave them room. */

@@ -11,6 +11,7 @@ import io.tidewater.base.Processes;
 import io.tidewater.engine.admission.RunningQuery;
 import io.tidewater.engine.duckdb.DuckQuery;
 import io.tidewater.engine.result.Answer;
+import io.tidewater.engine.result.HeldRows;
 import io.tidewater.pgsql.PgException;
 import io.tidewater.pgsql.SqlState;
 import io.tidewater.scan.Batch;
@@ -119,6 +120,38 @@ class QueryEngineTest {
 
         end.complete("large");
         assertThat(large).map(CompletableFuture::join).containsOnly("large");
+    }
+
+    @Test
+    void aHeavyRunInJavaStartsAgainIfTheLongOnesLeaveItNoPlace() {
+        var end = new CompletableFuture<HeldRows>();
+        var first = new RunningQuery("ana", () -> {});
+        var firstRows = CompletableFuture.supplyAsync(
+                () -> engine.inJavaAsHeavy(first, end::join),
+                Thread.ofPlatform().daemon()::start);
+        Eventually.until("it counts as long", () -> first.stage() == RunningQuery.Stage.LONG);
+        var second = new RunningQuery("ana", () -> {});
+        List<Integer> threads = new CopyOnWriteArrayList<>();
+        var rows = new HeldRows(List.of(), List.of(), 0);
+        var secondRows = CompletableFuture.supplyAsync(
+                () -> engine.inJavaAsHeavy(second, () -> {
+                    threads.add(second.freeThreads());
+                    while (threads.size() == 1) {
+                        second.giveWay();
+                    }
+                    return rows;
+                }),
+                Thread.ofPlatform().daemon()::start);
+        Eventually.until(
+                "it waits for the long place", () -> !threads.isEmpty() && second.stage() == RunningQuery.Stage.QUEUED);
+
+        end.complete(null);
+
+        assertThat(firstRows.join()).isNull();
+        assertThat(secondRows.join()).isSameAs(rows);
+        assertThat(threads)
+                .as("its share of two threads, beside the first and then alone")
+                .containsExactly(1, 2);
     }
 
     @Test

@@ -134,7 +134,8 @@ class AggregatesDifferentialTest {
             false | SELECT k.id, count(*) FROM readings k LEFT JOIN readings r ON k.id = r.small WHERE k.id < 20 GROUP BY 1
             false | SELECT count(*) FROM readings k WHERE k.id < 20 AND k.id IN (SELECT small + 0 FROM readings) GROUP BY ROLLUP (part)
             false | SELECT sum(n) FROM (SELECT count(*) OVER (PARTITION BY part) AS n FROM readings) t
-            false | SELECT sum(id) FROM (SELECT id FROM readings ORDER BY x, id LIMIT 150) t
+            true  | SELECT sum(id) FROM (SELECT id FROM readings ORDER BY x, id LIMIT 150) t
+            false | SELECT count(*) FROM (SELECT id FROM readings LIMIT 150) t
             false | SELECT count(*) FROM (SELECT DISTINCT ON (small) id FROM readings) t
             """)
     void aGroupingTakesItsRowsInBatchesOnlyWhereEachCountsOnce(boolean streams, String query) {

@@ -19,6 +19,6 @@ class DifferentialInJavaTest extends DifferentialTest {
 
     @Override
     DuckDbMirror mirrorOf(Connection postgres) throws SQLException {
-        return new JavaMirror(postgres);
+        return new JavaMirror(postgres, JavaMirror.helpers(() -> false));
     }
 }

@@ -28,7 +28,9 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.ZoneId;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
@@ -39,6 +41,8 @@ final class JavaMirror extends DuckDbMirror {
     /** So that even small tables come in several batches. */
     private static final int BATCH_ROWS = 100;
 
+    private static final int UNUSED_ENTRIES = 3;
+
     private final Multiset<String> leftToDuckDb = TreeMultiset.create();
     private final Helpers helpers;
     private int runs;
@@ -48,7 +52,7 @@ final class JavaMirror extends DuckDbMirror {
         this(postgres, null);
     }
 
-    /** @param helpers if given, every grouping that can takes its largest scan batch by batch */
+    /** @param helpers if given, every grouping and top-N that can takes its largest scan block by block */
     JavaMirror(Connection postgres, Helpers helpers) throws SQLException {
         super(postgres);
         this.helpers = helpers;
@@ -56,15 +60,22 @@ final class JavaMirror extends DuckDbMirror {
 
     /** Three threads beside the caller's, for as long as they are free. */
     static Helpers helpers(BooleanSupplier areFree) {
-        return new Helpers(Thread::startVirtualThread, new Cancellation() {
-            @Override
-            public void check() {}
+        return new Helpers(
+                Thread::startVirtualThread,
+                new Cancellation() {
+                    @Override
+                    public void check() {}
 
-            @Override
-            public int freeThreads() {
-                return areFree.getAsBoolean() ? 4 : 0;
-            }
-        });
+                    @Override
+                    public int freeThreads() {
+                        return areFree.getAsBoolean() ? 4 : 0;
+                    }
+                },
+                BooleanSupplier::getAsBoolean);
+    }
+
+    int runsLeftToDuckDb() {
+        return leftToDuckDb.size();
     }
 
     int streamedRuns() {
@@ -120,14 +131,56 @@ final class JavaMirror extends DuckDbMirror {
         } catch (SQLException e) {
             throw new IllegalStateException(e);
         }
-        return new GivenScan(Lists.partition(rows, BATCH_ROWS).stream()
-                .map(part -> new Batch(
-                        part.size(),
-                        IntStream.range(0, outputs.size())
-                                .mapToObj(i ->
-                                        column(part, i, outputs.get(i).column().type()))
-                                .toList()))
+        List<List<Object[]>> parts = Lists.partition(rows, BATCH_ROWS);
+        List<List<ColumnVector>> columns = new ArrayList<>();
+        for (ScanPlan.Output output : outputs) {
+            int place = columns.size();
+            columns.add(inSomeForm(
+                    parts.stream()
+                            .map(part -> column(part, place, output.column().type()))
+                            .toList(),
+                    runs + place));
+        }
+        return new GivenScan(IntStream.range(0, parts.size())
+                .mapToObj(part -> new Batch(
+                        parts.get(part).size(),
+                        columns.stream().map(column -> column.get(part)).toList()))
                 .toList());
+    }
+
+    /** Strings come as they are, with a dictionary for each batch, or with one for all. */
+    private static List<ColumnVector> inSomeForm(List<ColumnVector> batches, int choice) {
+        if (batches.isEmpty() || batches.getFirst() instanceof LongVector || choice % 3 == 0) {
+            return batches;
+        }
+        return choice % 3 == 1
+                ? coded(batches)
+                : batches.stream()
+                        .map(batch -> coded(List.of(batch)).getFirst())
+                        .toList();
+    }
+
+    /** Most entries are in no row. */
+    private static List<ColumnVector> coded(List<ColumnVector> batches) {
+        var entries = new BytesVector.Builder(1);
+        Map<ByteBuffer, Integer> known = new HashMap<>();
+        List<int[]> codes = new ArrayList<>();
+        for (ColumnVector batch : batches) {
+            codes.add(IntStream.range(0, batch.size())
+                    .map(row -> known.computeIfAbsent(ByteBuffer.wrap(((BytesVector) batch).get(row)), value -> {
+                        for (int i = 0; i < UNUSED_ENTRIES; i++) {
+                            entries.add(new byte[] {'?'});
+                        }
+                        entries.add(value.array());
+                        return known.size() * (UNUSED_ENTRIES + 1) + UNUSED_ENTRIES;
+                    }))
+                    .toArray());
+        }
+        BytesVector all = entries.build();
+        return IntStream.range(0, batches.size())
+                .<ColumnVector>mapToObj(i -> new BytesVector(
+                        all.data(), all.offsets(), codes.get(i), batches.get(i).nulls()))
+                .toList();
     }
 
     private static ColumnVector column(List<Object[]> rows, int index, SqlType type) {

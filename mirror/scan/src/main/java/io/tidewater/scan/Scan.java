@@ -56,7 +56,7 @@ public interface Scan {
 
         /**
          * The same for a reader that has done with each batch before it asks for the next. A batch's vectors may be longer
-         * than its size, and are overwritten.
+         * than its size, and are overwritten. Only a dictionary is not: a code means the same in all vectors with the same offsets.
          */
         default Cursor transientCursor(int maxRows) {
             return cursor(maxRows);

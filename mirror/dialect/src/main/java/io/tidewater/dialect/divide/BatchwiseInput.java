@@ -14,17 +14,19 @@ import java.util.Optional;
 import java.util.stream.Stream;
 
 /**
- * The input of a grouping, if it can be computed again and again on any thread, each time for some rows of one scan.
+ * The input of a grouping or a select, if it can be computed again and again on any thread, each time for some rows of one scan.
  *
  * @param divisible the scans for which that gives each of its rows once
  * @param all the scans that it reads
  */
 public record BatchwiseInput(List<Plan.Scan> divisible, List<Plan.Scan> all) {
-    /** @param query the whole, in which a divisible scan stands only once */
-    public static Optional<BatchwiseInput> of(Plan.Select query, Plan.Grouping grouping) {
-        List<Plan> steps = Steps.of(grouping);
-        if (grouping.commonTables().stream().anyMatch(CommonTable::isRecursive)
-                || steps.stream().skip(1).anyMatch(step -> step instanceof Plan.Series || Steps.mayChoose(step))
+    /**
+     * @param query the whole, in which a divisible scan stands only once
+     * @param from the input of its reader
+     */
+    public static Optional<BatchwiseInput> of(Plan.Select query, Plan reader, Plan from) {
+        List<Plan> steps = Steps.of(reader);
+        if (reader.commonTables().stream().anyMatch(CommonTable::isRecursive)
                 || Steps.parts(steps.stream()
                                 .filter(step -> !(step instanceof Plan.Scan))
                                 .toList())
@@ -38,7 +40,7 @@ public record BatchwiseInput(List<Plan.Scan> divisible, List<Plan.Scan> all) {
             }
         });
         return Optional.of(new BatchwiseInput(
-                divisible(grouping.from())
+                divisible(from)
                         .filter(scan -> Collections.frequency(places, scan) == 1)
                         .toList(),
                 steps.stream()

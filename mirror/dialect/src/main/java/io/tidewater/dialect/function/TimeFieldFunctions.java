@@ -9,11 +9,11 @@ import io.tidewater.dialect.type.Kind;
 import io.tidewater.dialect.type.SqlType;
 import io.tidewater.dialect.value.Intervals;
 import io.tidewater.dialect.value.TimeField;
+import io.tidewater.dialect.value.TimeSteps;
 import io.tidewater.dialect.value.Timestamps;
 import io.tidewater.pgsql.PgException;
 import io.tidewater.pgsql.codec.Interval;
 import io.tidewater.pgsql.codec.TimeZones;
-import io.tidewater.pgsql.codec.WallClock;
 import java.math.BigDecimal;
 import java.util.Map;
 import java.util.Optional;
@@ -56,7 +56,7 @@ final class TimeFieldFunctions {
                         .drifting(field.longest(), 0);
                 boolean inEngine = field.compareTo(TimeField.SECOND) >= 0 && field.compareTo(TimeField.YEAR) <= 0;
                 (inEngine ? cut.fast(Casts.unseen("CAST(date_trunc('" + field + "', $0) AS TIMESTAMP)")) : cut)
-                        .ofLong(field::truncate);
+                        .ofLong(new TimeSteps.LocalTruncation(field));
                 // A zone has skipped a whole day before now.
                 table.scalar("#trunc_" + field + "(timestamptz, text) timestamptz")
                         .drifting(field.longest() + Timestamps.DAY, Timestamps.DAY)
@@ -105,16 +105,11 @@ final class TimeFieldFunctions {
                 .javaOfAll(new OfLong(1, a -> truncation(TimeField.of(a.text(0)), a.text(2)), false));
         table.scalar("date_bin(interval, T, T) T")
                 .over("timestamp timestamptz")
-                .javaOfAll(new OfLong(1, a -> binning((Interval) a.value(0), a.whole(2)), false));
+                .javaOfAll(new OfLong(1, a -> new TimeSteps.Binning((Interval) a.value(0), a.whole(2)), false));
     }
 
     private static LongUnaryOperator truncation(TimeField unit, String zone) {
-        WallClock clock = Timestamps.clock(zone);
-        return at -> unit.truncate(at, clock);
-    }
-
-    private static LongUnaryOperator binning(Interval stride, long origin) {
-        return at -> Timestamps.bin(stride, at, origin);
+        return new TimeSteps.Truncation(unit, Timestamps.clock(zone));
     }
 
     private static void reading(FunctionTable table, TimeField field) {

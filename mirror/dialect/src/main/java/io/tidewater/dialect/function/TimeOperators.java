@@ -10,6 +10,7 @@ import io.tidewater.dialect.type.Kind;
 import io.tidewater.dialect.type.SqlType;
 import io.tidewater.dialect.value.Intervals;
 import io.tidewater.dialect.value.Numerics;
+import io.tidewater.dialect.value.TimeSteps;
 import io.tidewater.dialect.value.Timestamps;
 import io.tidewater.dialect.value.ValueRange;
 import io.tidewater.pgsql.codec.Interval;
@@ -28,7 +29,7 @@ final class TimeOperators {
         table.scalar("timezone(timestamp)").as("$1::timestamptz");
         table.scalar("#to_local(timestamptz, text) timestamp")
                 .drifting(MAX_OFFSET, MAX_OFFSET)
-                .javaOfAll(OfLong.from(a -> Timestamps.clock(a.text(1))::toLocal));
+                .javaOfAll(OfLong.from(a -> new TimeSteps.ToLocal(Timestamps.clock(a.text(1)))));
         table.scalar("#to_instant(timestamp, text) timestamptz")
                 .drifting(MAX_OFFSET, MAX_OFFSET)
                 .javaOfAll(OfLong.from(a -> Timestamps.clock(a.text(1))::toInstant));

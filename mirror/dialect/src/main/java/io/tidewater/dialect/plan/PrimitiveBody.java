@@ -152,6 +152,14 @@ public sealed interface PrimitiveBody extends Operation.Body {
      * Three more arguments follow for each key that is compared earlier: its value, whether it descends, and whether nulls come first.
      */
     record CollatedKey() implements PrimitiveBody {
+        /** Whether it is such a key with a third argument. */
+        public static boolean dependsOnOtherRows(Expr value) {
+            return value instanceof Call call
+                    && call.operation().hasBody()
+                    && call.operation().body() instanceof CollatedKey
+                    && call.children().size() > 2;
+        }
+
         public Collation collation(Arguments arguments) {
             return Collation.find(arguments.text(1)).orElseThrow();
         }

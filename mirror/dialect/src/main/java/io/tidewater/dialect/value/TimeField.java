@@ -157,6 +157,11 @@ public enum TimeField {
                 + 86_400.0 * value.days();
     }
 
+    /** In microseconds on a clock that is not changed, or 0 if it is no unit or its length varies. */
+    long fixedLength() {
+        return longest <= WEEK.longest ? longest : 0;
+    }
+
     public long truncate(long micros) {
         if (!Timestamps.isFinite(micros)) {
             return micros;

@@ -16,6 +16,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.IntSupplier;
@@ -48,6 +49,7 @@ public final class Admission implements AutoCloseable {
     private final Gate streamGate;
     private final Gate longSpreadGate;
     private final PoolOverload pools = new PoolOverload();
+    private final AtomicInteger heavyInJava = new AtomicInteger();
     private final LongAdder refused = new LongAdder();
     private final Set<RunningQuery> working = ConcurrentHashMap.newKeySet();
     private final ScheduledExecutorService watchdog = Threads.scheduler("query-watchdog", 2);
@@ -143,6 +145,18 @@ public final class Admission implements AutoCloseable {
             });
         } catch (RunningQuery.TrialOver e) {
             return null;
+        }
+    }
+
+    /** Does a task in Java, within a turn in the heavy lane. It may use the spare threads too, unless the node serves dashboards. */
+    public <T extends @Nullable Object> T sharingHeavyThreads(RunningQuery query, HeavyPace pace, Supplier<T> task) {
+        heavyInJava.incrementAndGet();
+        query.useThreads(() -> (limits.heavyThreads() + (pace.servesDashboards() ? 0 : limits.spareThreads()))
+                / Math.max(1, heavyInJava.get()));
+        try {
+            return task.get();
+        } finally {
+            heavyInJava.decrementAndGet();
         }
     }
 

@@ -227,6 +227,13 @@ public final class RunningQuery implements Cancellation {
         giveWay();
     }
 
+    /** Gives the run more time, for so many rows that it takes block by block. */
+    public void allowForStreamed(long rows) {
+        if (turns != null) {
+            turns.allowForStreamed(rows);
+        }
+    }
+
     /** Whether its run in Java, which is under way, has had to {@linkplain #giveWay give way}. */
     public boolean hasProvedLarge() {
         return turns != null && turns.isLarge();

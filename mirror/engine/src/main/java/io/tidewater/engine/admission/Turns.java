@@ -13,13 +13,16 @@ final class Turns {
 
     private static final long TURN_NANOS = Duration.ofMillis(10).toNanos();
     private static final long NANOS_PER_ROW = 40;
+
+    /** About what DuckDB takes, so a run that is faster than this gains nothing by starting again there. */
+    private static final long NANOS_PER_STREAMED_ROW = 100;
     /** Refusing a run wastes its work, so it may wait this many times as long as it has worked. */
     private static final int GRACE = 20;
 
     /** Where large runs take turns. */
     final Gate gate;
 
-    private final long limitNanos;
+    private long limitNanos;
     private final long processorAtStart = THREADS.getCurrentThreadCpuTime();
     private long dueNanos = System.nanoTime() + SMALL_NANOS;
     private long usedNanos;
@@ -28,6 +31,10 @@ final class Turns {
     Turns(Gate gate, Duration limit) {
         this.gate = gate;
         limitNanos = limit.toNanos();
+    }
+
+    void allowForStreamed(long rows) {
+        limitNanos += Math.min(rows, Integer.MAX_VALUE) * NANOS_PER_STREAMED_ROW;
     }
 
     void expectRows(long rows) {

@@ -1,6 +1,9 @@
 package io.tidewater.executor.aggregate;
 
 import io.tidewater.dialect.plan.Aggregate;
+import io.tidewater.dialect.plan.AggregateFunction;
+import io.tidewater.executor.key.DistinctValues;
+import io.tidewater.executor.vector.Representation;
 import io.tidewater.executor.vector.Vector;
 import java.util.List;
 import java.util.Optional;
@@ -8,8 +11,26 @@ import java.util.function.Supplier;
 
 /** What one call has made of the batches so far, for groups whose number grows. It keeps none of the arrays that it is given. */
 interface Accumulator {
-    /** Empty if the call needs its rows in an order, or all of them as they are. */
-    static Optional<Supplier<Accumulator>> of(Aggregate call, GroupedFunction function) {
+    /** One whose state is small beside its rows, if the call has such. */
+    static Optional<Supplier<Accumulator>> folding(Aggregate call, GroupedFunction function) {
+        if (!call.order().isEmpty()) {
+            return Optional.empty();
+        } else if (call.clauses().distinct() && call.function() == AggregateFunction.COUNT) {
+            var counted = Representation.of(call.arguments().getFirst().type());
+            return Optional.of(() -> new DistinctCounts(new DistinctValues(counted)));
+        } else if (Totals.canKeep(call)) {
+            return call.clauses().distinct() ? Optional.empty() : Optional.of(() -> new GrowingTotals(call));
+        }
+        var result = Representation.of(call.type());
+        return function instanceof Extreme extreme
+                        && call.arguments().size() == 1
+                        && (result.isLong() || result == Representation.DECIMAL)
+                ? Optional.of(() -> new LongExtremes(extreme, result))
+                : Optional.empty();
+    }
+
+    /** One that keeps copies of the rows that may matter. Empty if the call needs its rows in an order, or all of them as they are. */
+    static Optional<Supplier<Accumulator>> keeping(Aggregate call, GroupedFunction function) {
         if (function instanceof Percentile percentile) {
             return Optional.<Supplier<Accumulator>>of(() -> new RankedValues(percentile))
                     .filter(_ -> RankedValues.suits(call));
@@ -18,8 +39,6 @@ interface Accumulator {
                     .filter(_ -> Totals.canKeep(call) && call.order().isEmpty());
         } else if (!call.order().isEmpty()) {
             return Optional.empty();
-        } else if (Totals.canKeep(call)) {
-            return Optional.of(() -> new GrowingTotals(call));
         }
         return switch (function) {
             case FloatStatistic statistic -> Optional.of(() -> new GrowingStatistic(statistic));
@@ -31,18 +50,15 @@ interface Accumulator {
     void add(List<Vector> inputs, BatchGroups groups);
 
     /**
+     * Both have had a batch, if only an empty one.
+     *
      * @param other of the same call. It is of no use afterwards.
      * @param groupOf for each of the other's groups, the one here
      */
     void merge(Accumulator other, int[] groupOf, int groups);
 
-    /** At least one batch must have been added, if only an empty one. */
+    /** At least one batch must have been added, if only an empty one. It is of no use afterwards. */
     Vector results(int groups);
 
     long retainedBytes();
-
-    /** The rows that it keeps apart, and that merging must look at one by one. */
-    default int keptRows() {
-        return 0;
-    }
 }

@@ -2,6 +2,7 @@ package io.tidewater.executor.aggregate;
 
 import io.tidewater.base.Work;
 import io.tidewater.dialect.plan.Aggregate;
+import io.tidewater.dialect.plan.AggregateFunction;
 import io.tidewater.dialect.plan.Core;
 import io.tidewater.dialect.plan.Expr;
 import io.tidewater.dialect.plan.SortKey;
@@ -11,10 +12,10 @@ import io.tidewater.executor.vector.Rows;
 import io.tidewater.executor.vector.Selections;
 import io.tidewater.executor.vector.Vector;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -48,57 +49,48 @@ public final class Aggregates {
         return new Aggregates(List.copyOf(byFilter.values()), calls.size());
     }
 
-    /**
-     * For each call, its value in each group. A group may have no rows. The results stay charged.
-     *
-     * @param groupOfRow exactly as long as there are rows
-     */
-    public List<Vector> compute(Rows rows, int[] groupOfRow, int groups, Evaluation run) {
-        Vector[] results = new Vector[count];
-        for (Filtered each : byFilter) {
-            int[] passed = each.filter == null ? null : each.filter.select(rows, run);
-            if (passed == null || passed.length == rows.size()) {
-                compute(each, each.inputs.evaluate(rows, run), groupOfRow, groups, results);
-            } else {
-                compute(
-                        each,
-                        each.inputs.evaluate(rows.take(passed), run),
-                        Selections.compose(groupOfRow, passed),
-                        groups,
-                        results);
-            }
-        }
-        return Arrays.asList(results);
-    }
-
-    private static void compute(Filtered filtered, Vector[] values, int[] groupOfRow, int groups, Vector[] results) {
-        long inputBytes = filtered.inputs.charge(values);
-        for (CompiledCall call : filtered.calls) {
-            Work.step(groupOfRow.length);
-            results[call.index] = Work.briefly(() -> call.compute(values, groupOfRow, groups));
-            Work.charge(results[call.index].retainedBytes());
-        }
-        Work.release(inputBytes);
-    }
-
-    /** Whether {@link #accumulate} can take all calls. */
-    public boolean canAccumulate() {
+    /** Whether the rows may come in several batches, and in any order. */
+    public boolean takeBatches() {
         return byFilter.stream()
                 .flatMap(each -> each.calls.stream())
-                .allMatch(call -> call.accumulator().isPresent());
+                .allMatch(call -> call.folding.isPresent() || call.keeping.isPresent());
     }
 
-    public Accumulated accumulate() {
-        return new Accumulated();
+    /** @param inBatches false if all rows will come at once, so that none need be kept */
+    public Accumulated accumulate(boolean inBatches) {
+        return new Accumulated(inBatches);
     }
 
-    /** The same results for rows that come in batches, in any order. It leaves its {@link #retainedBytes} to its owner to charge. */
+    /** The calls' states for some groups. It leaves its {@link #retainedBytes} to its owner to charge. */
     public final class Accumulated {
-        private final Accumulator[] states = new Accumulator[count];
+        /** Null for a call that is computed at once. */
+        private final @Nullable Accumulator[] states = new Accumulator[count];
 
-        private Accumulated() {
-            byFilter.forEach(each -> each.calls.forEach(call ->
-                    states[call.index] = call.accumulator().orElseThrow().get()));
+        private final @Nullable Vector[] computed = new Vector[count];
+
+        private Accumulated(boolean inBatches) {
+            for (Filtered each : byFilter) {
+                for (CompiledCall call : each.calls) {
+                    states[call.index] = call.folding.isPresent() || inBatches
+                            ? call.folding.orElseGet(call.keeping::orElseThrow).get()
+                            : null;
+                    if (states[call.index] instanceof RankedValues ranked) {
+                        shareRanks(ranked, call, each);
+                    }
+                }
+            }
+        }
+
+        /** Several percentiles of one value keep it once. */
+        private void shareRanks(RankedValues ranked, CompiledCall call, Filtered others) {
+            for (CompiledCall earlier : others.calls) {
+                if (earlier.index < call.index
+                        && earlier.inputPlaces[0] == call.inputPlaces[0]
+                        && states[earlier.index] instanceof RankedValues same
+                        && ranked.tryToShare(same)) {
+                    return;
+                }
+            }
         }
 
         public void add(Rows rows, BatchGroups groups, Evaluation run) {
@@ -106,17 +98,24 @@ public final class Aggregates {
                 int[] passed = each.filter == null ? null : each.filter.select(rows, run);
                 Vector[] values = each.inputs.evaluate(passed == null ? rows : rows.keep(passed), run);
                 BatchGroups ofValues = passed == null ? groups : groups.take(passed);
-                var _ = each.inputs.charge(values);
+                long inputBytes = each.inputs.charge(values);
                 for (CompiledCall call : each.calls) {
-                    states[call.index].add(SharedInputs.at(values, call.inputPlaces), ofValues);
+                    Work.step(ofValues.size);
+                    Accumulator state = states[call.index];
+                    if (state != null) {
+                        state.add(SharedInputs.at(values, call.inputPlaces), ofValues);
+                    } else {
+                        computed[call.index] = charged(() -> call.compute(values, ofValues.exactly(), ofValues.count));
+                    }
                 }
+                Work.release(inputBytes);
             }
         }
 
         /** @param groupOf for each of the other's groups, the one here */
         public void merge(Accumulated other, int[] groupOf, int groups) {
             for (int i = 0; i < count; i++) {
-                states[i].merge(other.states[i], groupOf, groups);
+                Objects.requireNonNull(states[i]).merge(Objects.requireNonNull(other.states[i]), groupOf, groups);
             }
         }
 
@@ -124,26 +123,34 @@ public final class Aggregates {
         public List<Vector> results(int groups) {
             List<Vector> results = new ArrayList<>(count);
             for (Accumulator state : states) {
-                results.add(Work.briefly(() -> state.results(groups)));
-                Work.charge(results.getLast().retainedBytes());
+                results.add(
+                        state == null
+                                ? Objects.requireNonNull(computed[results.size()])
+                                : charged(() -> state.results(groups)));
             }
             return results;
         }
 
         public long retainedBytes() {
-            return Arrays.stream(states).mapToLong(Accumulator::retainedBytes).sum();
+            long bytes = 0;
+            for (Accumulator state : states) {
+                bytes += state == null ? 0 : state.retainedBytes();
+            }
+            return bytes;
         }
+    }
 
-        /** The most distinct values that any call keeps. */
-        public int keptRows() {
-            return Arrays.stream(states).mapToInt(Accumulator::keptRows).max().orElse(0);
-        }
+    private static Vector charged(Supplier<Vector> computation) {
+        Vector results = Work.briefly(computation);
+        Work.charge(results.retainedBytes());
+        return results;
     }
 
     /** Applies a call's DISTINCT and ORDER BY, and then its function. */
     private static final class CompiledCall {
         final int index;
-        private final Aggregate call;
+        final Optional<Supplier<Accumulator>> folding;
+        final Optional<Supplier<Accumulator>> keeping;
         private final GroupedFunction function;
         private final boolean distinct;
         private final List<SortKey> order;
@@ -152,16 +159,13 @@ public final class Aggregates {
 
         CompiledCall(int index, Aggregate call, SharedInputs shared, Function<Expr, CompiledExpression> compiler) {
             this.index = index;
-            this.call = call;
             function = GroupedFunction.of(call);
+            folding = Accumulator.folding(call, function);
+            keeping = Accumulator.keeping(call, function);
             distinct = call.clauses().distinct();
             order = GroupedFunction.findsItsOrder(call) ? List.of() : call.order();
             inputPlaces = shared.add(GroupedFunction.inputsOf(call), compiler);
             keyPlaces = shared.add(order.stream().map(SortKey::value).toList(), compiler);
-        }
-
-        Optional<Supplier<Accumulator>> accumulator() {
-            return Accumulator.of(call, function);
         }
 
         Vector compute(Vector[] values, int[] groupOfRow, int groups) {

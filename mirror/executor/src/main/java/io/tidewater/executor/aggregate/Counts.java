@@ -5,6 +5,7 @@ import io.tidewater.executor.vector.Appender;
 import io.tidewater.executor.vector.LongValues;
 import io.tidewater.executor.vector.Representation;
 import io.tidewater.executor.vector.Vector;
+import java.util.Arrays;
 import java.util.List;
 
 /** Counts rows, or the values that are not null. */
@@ -16,30 +17,15 @@ final class Counts extends Totals {
     }
 
     @Override
-    public void add(List<Vector> arguments, int[] groupOfRow) {
-        long[] nulls = arguments.isEmpty() ? null : arguments.getFirst().nulls();
-        if (nulls != null) {
-            for (int row = 0; row < groupOfRow.length; row++) {
-                counts[groupOfRow[row]] += (~nulls[row / Long.SIZE] >>> row) & 1;
-            }
-        } else if (groups == 1) {
-            counts[0] += groupOfRow.length;
-        } else {
-            for (int group : groupOfRow) {
-                counts[group]++;
-            }
-        }
-    }
-
-    @Override
     void add(List<Vector> arguments, BatchGroups batch) {
-        if (!arguments.isEmpty() && arguments.getFirst().nulls() != null) {
-            super.add(arguments, batch);
+        long[] nulls = arguments.isEmpty() ? null : arguments.getFirst().nulls();
+        if (nulls == null) {
+            batch.countInto(counts);
             return;
         }
-        int[] sizes = batch.sizes();
-        for (int group = 0; group < sizes.length; group++) {
-            counts[batch.overallOf[group]] += sizes[group];
+        int[] groupOfRow = batch.ofRows;
+        for (int row = 0; row < batch.size; row++) {
+            counts[groupOfRow[row]] += (~nulls[row / Long.SIZE] >>> row) & 1;
         }
     }
 
@@ -61,7 +47,7 @@ final class Counts extends Totals {
     }
 
     @Override
-    public Vector results() {
-        return new LongValues(Representation.INTEGER, groups, counts.clone(), null);
+    Vector results(int count) {
+        return new LongValues(Representation.INTEGER, count, Arrays.copyOf(counts, count), null);
     }
 }

@@ -1,6 +1,6 @@
 package io.tidewater.executor.aggregate;
 
-import io.tidewater.executor.vector.Selections;
+import io.tidewater.executor.key.Groups;
 import io.tidewater.executor.vector.Vector;
 import java.util.Arrays;
 import java.util.List;
@@ -40,11 +40,13 @@ final class DecidingRows implements Accumulator {
 
     @Override
     public void add(List<Vector> inputs, BatchGroups groups) {
-        int[] rows = choice.rows(inputs, groups.withinBatch, groups.overallOf.length);
+        // Numbered anew, so that a batch costs nothing for the groups that it lacks.
+        Groups own = Groups.of(List.of(GroupedRows.asKey(groups.exactly())), groups.size);
+        int[] rows = choice.rows(inputs, own.ofRows(), own.count());
         lastChosen = Math.max(lastChosen, rows.length);
-        kept.add(inputs, rows, groups.withinBatch, groups.overallOf);
-        if (kept.size() > 2 * lastChosen + FEW_ROWS) {
-            chooseAgain(groups.overallCount);
+        kept.add(inputs, rows, groups.ofRows);
+        if (kept.size() > 2 * lastChosen + Math.max(FEW_ROWS, groups.count)) {
+            chooseAgain(groups.count);
         }
     }
 
@@ -58,7 +60,7 @@ final class DecidingRows implements Accumulator {
         List<Vector> inputs = kept.inputs();
         int[] groupOfRow = kept.groupOfRow();
         kept = new KeptRows();
-        kept.add(inputs, choice.rows(inputs, groupOfRow, groups), groupOfRow, Selections.all(groups));
+        kept.add(inputs, choice.rows(inputs, groupOfRow, groups), groupOfRow);
         lastChosen = kept.size();
     }
 
@@ -71,10 +73,5 @@ final class DecidingRows implements Accumulator {
     @Override
     public long retainedBytes() {
         return kept.retainedBytes();
-    }
-
-    @Override
-    public int keptRows() {
-        return lastChosen;
     }
 }

@@ -48,6 +48,10 @@ public final class Extreme implements Picking {
                 : Optional.empty();
     }
 
+    boolean picksGreatest() {
+        return greatest;
+    }
+
     @Override
     public int[] pick(List<Vector> inputs, int[] groupOfRow, int groups) {
         Vector keys = inputs.getLast();

@@ -39,11 +39,32 @@ final class FloatSums extends Totals {
     }
 
     @Override
-    public void add(List<Vector> arguments, int[] groupOfRow) {
+    void add(List<Vector> arguments, BatchGroups batch) {
         var terms = (LongValues) arguments.getFirst();
-        for (int row = 0; row < groupOfRow.length; row++) {
-            change(groupOfRow[row], terms, row, 1);
+        int[] groupOfRow = batch.ofRows;
+        if (terms.nulls() != null || !areUsual(terms)) {
+            for (int row = 0; row < batch.size; row++) {
+                change(groupOfRow[row], terms, row, 1);
+            }
+            return;
         }
+        batch.countInto(counts);
+        long[] bits = terms.values();
+        for (int row = 0; row < batch.size; row++) {
+            addUsual(groupOfRow[row], Double.longBitsToDouble(bits[row]));
+        }
+    }
+
+    /** Whether none is huge, not finite, or minus zero. The bits of magnitudes are ordered as those are. */
+    private static boolean areUsual(LongValues terms) {
+        long[] bits = terms.values();
+        long huge = Double.doubleToRawLongBits(FloatAggregates.HUGE);
+        long signs = 0;
+        for (int row = 0, size = terms.size(); row < size; row++) {
+            long magnitude = bits[row] & Long.MAX_VALUE;
+            signs |= (huge - magnitude) | (bits[row] & (magnitude - 1));
+        }
+        return signs >= 0;
     }
 
     @Override

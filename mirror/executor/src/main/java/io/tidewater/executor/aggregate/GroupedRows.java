@@ -5,6 +5,7 @@ import io.tidewater.dialect.plan.Core;
 import io.tidewater.dialect.plan.SortKey;
 import io.tidewater.executor.key.Groups;
 import io.tidewater.executor.key.RowOrder;
+import io.tidewater.executor.vector.Arena;
 import io.tidewater.executor.vector.LongValues;
 import io.tidewater.executor.vector.Representation;
 import io.tidewater.executor.vector.Selections;
@@ -71,12 +72,12 @@ public final class GroupedRows {
         return Selections.first(firsts, count);
     }
 
-    private static Vector asKey(int[] groups) {
-        long[] values = new long[groups.length];
-        for (int row = 0; row < values.length; row++) {
+    static Vector asKey(int[] groups) {
+        long[] values = Arena.longs(groups.length);
+        for (int row = 0; row < groups.length; row++) {
             values[row] = groups[row];
         }
-        return new LongValues(Representation.INTEGER, values.length, values, null);
+        return new LongValues(Representation.INTEGER, groups.length, values, null);
     }
 
     /** The same rows, with each group's sorted by keys. */

@@ -24,10 +24,10 @@ final class GrowingStatistic implements Accumulator {
 
     @Override
     public void add(List<Vector> inputs, BatchGroups groups) {
-        reserve(groups.overallCount);
+        reserve(groups.count);
         var y = (LongValues) inputs.getFirst();
         var x = (LongValues) inputs.getLast();
-        int[] groupOfRow = groups.overall();
+        int[] groupOfRow = groups.exactly();
         IntStream.Builder kept = IntStream.builder();
         for (int row = 0; row < groupOfRow.length; row++) {
             if (!y.isNull(row) && !x.isNull(row)) {
@@ -38,7 +38,7 @@ final class GrowingStatistic implements Accumulator {
                 }
             }
         }
-        early.add(inputs, kept.build().toArray(), groups.withinBatch, groups.overallOf);
+        early.add(inputs, kept.build().toArray(), groupOfRow);
     }
 
     @Override
@@ -48,8 +48,8 @@ final class GrowingStatistic implements Accumulator {
         for (int group = 0; group < Math.min(groupOf.length, other.sums.length); group++) {
             sums[groupOf[group]].addAll(other.sums[group]);
         }
-        int[] groupOfRow = other.early.groupOfRow();
-        early.add(other.early.inputs(), ofSmallGroups(Selections.compose(groupOf, groupOfRow)), groupOfRow, groupOf);
+        int[] groupOfRow = Selections.compose(groupOf, other.early.groupOfRow());
+        early.add(other.early.inputs(), ofSmallGroups(groupOfRow), groupOfRow);
     }
 
     private void reserve(int groups) {

@@ -13,8 +13,7 @@ final class KeptRows {
     private int[] groups = {};
     private int size;
 
-    /** @param overallOf turns the numbers in {@code groupOfRow} into those that are kept */
-    void add(List<Vector> inputs, int[] rows, int[] groupOfRow, int[] overallOf) {
+    void add(List<Vector> inputs, int[] rows, int[] groupOfRow) {
         for (int i = 0; i < inputs.size(); i++) {
             if (i == columns.size()) {
                 columns.add(Appender.of(inputs.get(i).representation(), rows.length));
@@ -27,12 +26,12 @@ final class KeptRows {
             groups = Arrays.copyOf(groups, 2 * size + rows.length);
         }
         for (int row : rows) {
-            groups[size++] = overallOf[groupOfRow[row]];
+            groups[size++] = groupOfRow[row];
         }
     }
 
     void addAll(KeptRows other, int[] groupOf) {
-        add(other.inputs(), Selections.all(other.size), other.groups, groupOf);
+        add(other.inputs(), Selections.all(other.size), Selections.compose(groupOf, other.groupOfRow()));
     }
 
     List<Vector> inputs() {

@@ -1,5 +1,6 @@
 package io.tidewater.executor.aggregate;
 
+import com.google.common.math.LongMath;
 import io.tidewater.base.Work;
 import io.tidewater.dialect.type.SqlType;
 import io.tidewater.dialect.value.Footprint;
@@ -8,6 +9,7 @@ import io.tidewater.executor.vector.Appender;
 import io.tidewater.executor.vector.Decimal128;
 import io.tidewater.executor.vector.DecimalAppender;
 import io.tidewater.executor.vector.LongValues;
+import io.tidewater.executor.vector.Representation;
 import io.tidewater.executor.vector.Unscaled;
 import io.tidewater.executor.vector.Vector;
 import io.tidewater.executor.vector.WideDecimals;
@@ -32,6 +34,9 @@ final class NumberSums extends Totals {
     /** Of {@link #unscaled}. */
     private int scale;
 
+    /** No less than the magnitude of any of them. */
+    private long bound;
+
     private @Nullable BigDecimal @Nullable [] overflows;
 
     NumberSums(SqlType type, int groups) {
@@ -39,56 +44,82 @@ final class NumberSums extends Totals {
     }
 
     @Override
-    public void add(List<Vector> arguments, int[] groupOfRow) {
-        if (arguments.getFirst() instanceof WideDecimals wide && groups <= groupOfRow.length / ROWS_PER_WIDE_SUM) {
-            addWide(wide, groupOfRow);
+    void add(List<Vector> arguments, BatchGroups batch) {
+        int[] groupOfRow = batch.ofRows;
+        if (arguments.getFirst() instanceof WideDecimals wide && batch.count <= batch.size / ROWS_PER_WIDE_SUM) {
+            addWide(wide, batch.exactly(), batch.count);
             return;
         }
         if (!(arguments.getFirst() instanceof LongValues terms) || terms.shownScales() != null) {
-            super.add(arguments, groupOfRow);
+            super.add(arguments, batch);
             return;
         }
         useScale(terms.scale());
         long[] values = terms.values();
         long[] counts = scales.of(scale);
         long[] nulls = terms.nulls();
-        for (int row = 0; row < groupOfRow.length; row++) {
+        if (nulls == null && makeRoomFor(terms)) {
+            batch.sumInto(unscaled, values);
+            batch.countInto(counts);
+            return;
+        }
+        for (int row = 0; row < batch.size; row++) {
             long present = nulls == null ? 1 : (~nulls[row / Long.SIZE] >>> row) & 1;
             counts[groupOfRow[row]] += present;
             addUnscaled(groupOfRow[row], values[row] & -present);
         }
     }
 
-    @Override
-    void add(List<Vector> arguments, BatchGroups batch) {
-        if (!(arguments.getFirst() instanceof LongValues terms)
+    /**
+     * Adds plain terms without counting them, if they are such. Before anything else is done, {@link #countOnce} must make up for that.
+     *
+     * @param isFirst whether it has had no terms, whose scale these would have to share
+     */
+    boolean addUncounted(Vector values, BatchGroups batch, boolean isFirst) {
+        if (!(values instanceof LongValues terms)
                 || terms.shownScales() != null
                 || terms.nulls() != null
-                || !cannotOverflow(terms)) {
-            super.add(arguments, batch);
-            return;
+                || (!isFirst && terms.scale() != scale)
+                || !makeRoomFor(terms)) {
+            return false;
         }
-        useScale(terms.scale());
-        long[] sums = batch.sums(terms.values());
+        scale = terms.scale();
+        batch.sumInto(unscaled, terms.values());
+        return true;
+    }
+
+    /** Whether its sums can take the other's and still be plain longs. */
+    boolean canTakeUncounted(NumberSums other) {
+        return scale == other.scale && LongMath.saturatedAdd(bound, other.bound) < Long.MAX_VALUE;
+    }
+
+    /** Says that the first so many groups have had terms that were not counted. None of those can then be subtracted. */
+    void countOnce(int count) {
         long[] counts = scales.of(scale);
-        int[] sizes = batch.sizes();
-        for (int group = 0; group < sums.length; group++) {
-            counts[batch.overallOf[group]] += sizes[group];
-            addUnscaled(batch.overallOf[group], sums[group]);
+        for (int group = 0; group < count; group++) {
+            counts[group]++;
         }
     }
 
-    private static boolean cannotOverflow(LongValues terms) {
-        long[] values = terms.values();
-        long bits = 0;
-        for (int row = 0, size = terms.size(); row < size; row++) {
-            bits |= values[row] ^ (values[row] >> (Long.SIZE - 1));
+    /** Of the first so many groups, all of which have had terms, and only such as were not counted. */
+    Vector uncountedResults(int count) {
+        return Representation.of(type) == Representation.DECIMAL
+                ? LongValues.decimals(count, unscaled, null, scale, null)
+                : new LongValues(Representation.INTEGER, count, unscaled, null);
+    }
+
+    /** Whether no sum can overflow, whichever groups these terms go to. */
+    private boolean makeRoomFor(LongValues terms) {
+        long more = LongMath.saturatedMultiply(terms.magnitude(), terms.size());
+        if (LongMath.saturatedAdd(bound, more) == Long.MAX_VALUE && groups <= terms.size()) {
+            bound = new LongValues(Representation.INTEGER, groups, unscaled, null).magnitude();
         }
-        return Long.numberOfLeadingZeros(bits) > Integer.SIZE - Integer.numberOfLeadingZeros(terms.size());
+        bound = LongMath.saturatedAdd(bound, more);
+        return bound < Long.MAX_VALUE;
     }
 
     /** Adds up the terms of each scale in four pieces of 32 bits, which no number of rows in one array can overflow. */
-    private void addWide(WideDecimals terms, int[] groupOfRow) {
+    private void addWide(WideDecimals terms, int[] groupOfRow, int count) {
         List<Vector> arguments = List.of(terms);
         long[][] piecesByScale = new long[SqlType.MAX_FIXED_DIGITS + 1][];
         var term = new Decimal128();
@@ -99,7 +130,7 @@ final class NumberSums extends Totals {
             }
             scales.of(term.shownScale())[groupOfRow[row]]++;
             if (piecesByScale[term.scale()] == null) {
-                piecesByScale[term.scale()] = new long[PIECES * groups];
+                piecesByScale[term.scale()] = new long[PIECES * count];
             }
             long[] pieces = piecesByScale[term.scale()];
             int at = PIECES * groupOfRow[row];
@@ -111,7 +142,7 @@ final class NumberSums extends Totals {
             pieces[at + 3] += Integer.toUnsignedLong((int) low);
         }
         for (int ofPieces = 0; ofPieces < piecesByScale.length; ofPieces++) {
-            for (int group = 0; piecesByScale[ofPieces] != null && group < groups; group++) {
+            for (int group = 0; piecesByScale[ofPieces] != null && group < count; group++) {
                 BigInteger digits = BigInteger.ZERO;
                 for (int at = PIECES * group; at < PIECES * (group + 1); at++) {
                     digits = digits.shiftLeft(Integer.SIZE).add(BigInteger.valueOf(piecesByScale[ofPieces][at]));
@@ -173,10 +204,12 @@ final class NumberSums extends Totals {
     private void addUnscaled(int group, long term) {
         long before = unscaled[group];
         long sum = before + term;
-        if (((before ^ sum) & (term ^ sum)) < 0) {
+        if (((before ^ sum) & (term ^ sum)) < 0 || sum == Long.MIN_VALUE) {
             restart(group, term);
+            bound = Long.MAX_VALUE;
         } else {
             unscaled[group] = sum;
+            bound = Math.max(bound, Math.abs(sum));
         }
     }
 

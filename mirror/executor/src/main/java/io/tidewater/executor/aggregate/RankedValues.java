@@ -46,6 +46,9 @@ final class RankedValues implements Accumulator {
     private @Nullable Object fraction;
     private long count;
 
+    /** Keeps the values in its place, and gets each batch and each merge before it. */
+    private @Nullable RankedValues keeper;
+
     RankedValues(Percentile percentile) {
         this.percentile = percentile;
         representation = Representation.of(percentile.call().type());
@@ -61,12 +64,22 @@ final class RankedValues implements Accumulator {
                 && (representation == Representation.FLOAT || representation == Representation.INTEGER);
     }
 
+    /** @param earlier of the same values */
+    boolean tryToShare(RankedValues earlier) {
+        keeper = earlier.reversal == reversal && earlier.keeper == null ? earlier : null;
+        return keeper != null;
+    }
+
     @Override
     public void add(List<Vector> inputs, BatchGroups groups) {
-        reserve(groups.overallCount);
+        fraction = groups.size > 0 ? inputs.get(1).get(0) : fraction;
+        if (keeper != null) {
+            return;
+        }
+        reserve(groups.count);
         var values = (LongValues) inputs.getFirst();
-        int[] groupOfRow = groups.overall();
-        for (int row = 0; row < groupOfRow.length; row++) {
+        int[] groupOfRow = groups.ofRows;
+        for (int row = 0; row < groups.size; row++) {
             if (!values.isNull(row)) {
                 long bits = representation == Representation.FLOAT
                         ? flipNegative(Double.doubleToLongBits(values.getDouble(row)))
@@ -74,8 +87,7 @@ final class RankedValues implements Accumulator {
                 ofGroups[groupOfRow[row]].add(bits ^ reversal);
             }
         }
-        count += groupOfRow.length;
-        fraction = groupOfRow.length > 0 ? inputs.get(1).get(0) : fraction;
+        count += groups.size;
     }
 
     /** Between the bits of a double and a long in the same order, either way. */
@@ -92,7 +104,7 @@ final class RankedValues implements Accumulator {
     @Override
     public void merge(Accumulator accumulator, int[] groupOf, int groups) {
         var other = (RankedValues) accumulator;
-        reserve(groups);
+        reserve(keeper == null ? groups : 0);
         for (int group = 0; group < Math.min(groupOf.length, other.ofGroups.length); group++) {
             ofGroups[groupOf[group]].full.addAll(other.ofGroups[group].close());
         }
@@ -112,10 +124,11 @@ final class RankedValues implements Accumulator {
 
     @Override
     public Vector results(int groups) {
-        reserve(groups);
+        RankedValues kept = keeper == null ? this : keeper;
+        kept.reserve(groups);
         var results = Appender.of(representation, groups);
         for (int group = 0; group < groups; group++) {
-            List<long[]> blocks = ofGroups[group].close();
+            List<long[]> blocks = kept.ofGroups[group].close();
             int size = Math.toIntExact(
                     blocks.stream().mapToLong(block -> block.length).sum());
             results.add(size > 0 && Percentile.isFraction(fraction) ? result(blocks, size) : null);

@@ -41,14 +41,14 @@ public abstract sealed class Totals permits Counts, NumberSums, FloatSums, Inter
         };
     }
 
-    public void add(List<Vector> arguments, int[] groupOfRow) {
-        for (int row = 0; row < groupOfRow.length; row++) {
-            change(groupOfRow[row], arguments, row, 1);
-        }
+    public final void add(List<Vector> arguments, int[] groupOfRow) {
+        add(arguments, new BatchGroups(groupOfRow, groups));
     }
 
     void add(List<Vector> arguments, BatchGroups batch) {
-        add(arguments, batch.overall());
+        for (int row = 0; row < batch.size; row++) {
+            change(batch.ofRows[row], arguments, row, 1);
+        }
     }
 
     /** Of rows that are added too, before the results are read. */
@@ -70,9 +70,14 @@ public abstract sealed class Totals permits Counts, NumberSums, FloatSums, Inter
 
     public abstract void appendResult(int group, Appender results);
 
-    public Vector results() {
-        var results = Appender.of(type, groups);
-        for (int group = 0; group < groups; group++) {
+    public final Vector results() {
+        return results(groups);
+    }
+
+    /** Of the first so many groups. */
+    Vector results(int count) {
+        var results = Appender.of(type, count);
+        for (int group = 0; group < count; group++) {
             appendResult(group, results);
         }
         return results.vector();

@@ -1,6 +1,7 @@
 package io.tidewater.executor.expression;
 
 import io.tidewater.dialect.type.SqlType;
+import io.tidewater.executor.vector.Arena;
 import io.tidewater.executor.vector.Vector;
 import java.util.ArrayList;
 import java.util.List;
@@ -29,7 +30,7 @@ final class BranchResults {
             return values;
         }
         add(rest.remaining(), values);
-        int[] sources = new int[size];
+        int[] sources = Arena.atLeastInts(size);
         int first = 0;
         for (int part = 0; part < parts.size(); part++) {
             int[] rows = places.get(part);
@@ -39,6 +40,6 @@ final class BranchResults {
             }
             first += parts.get(part).size();
         }
-        return Vector.concat(type, parts).take(sources);
+        return Vector.concat(type, parts).take(sources, size);
     }
 }

@@ -2,8 +2,10 @@ package io.tidewater.executor.expression;
 
 import io.tidewater.base.Work;
 import io.tidewater.dialect.plan.Evaluator;
+import io.tidewater.executor.vector.Arena;
 import io.tidewater.executor.vector.Vector;
 import java.util.Arrays;
+import java.util.IdentityHashMap;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -14,6 +16,7 @@ public class Evaluation {
 
     private final Evaluator evaluator;
     private @Nullable Vector[] remembered = new Vector[8];
+    private final IdentityHashMap<Computation, PerEntry.Results> ofEntries = new IdentityHashMap<>(0);
     private long temporaryBytes;
 
     /** @param evaluator computes what is known early */
@@ -32,10 +35,23 @@ public class Evaluation {
         }
         Vector known = remembered[place];
         if (known == null) {
-            known = compute.apply(evaluator);
+            known = Arena.forKeeping(() -> compute.apply(evaluator));
             remembered[place] = known;
         }
         return known;
+    }
+
+    final PerEntry.Results resultsOf(Computation function) {
+        return ofEntries.computeIfAbsent(function, _ -> new PerEntry.Results());
+    }
+
+    /** What its expressions remember from block to block. */
+    public final long rememberedBytes() {
+        long bytes = 0;
+        for (PerEntry.Results results : ofEntries.values()) {
+            bytes += results.retainedBytes();
+        }
+        return bytes;
     }
 
     final long temporaryBytes() {

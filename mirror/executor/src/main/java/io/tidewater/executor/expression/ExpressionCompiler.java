@@ -30,6 +30,7 @@ public final class ExpressionCompiler {
     private static final Operation OF_KEY = Operation.of("of_key", null).computedBy(a -> Numerics.ofKey(a.text(0)));
 
     private final Map<Expr, Computation> early = new HashMap<>();
+    private final StringOperands strings = new StringOperands();
     private int places;
 
     /**
@@ -37,7 +38,7 @@ public final class ExpressionCompiler {
      * @throws NotCompilable if it has a subquery, an aggregate or a set in place of a slot
      */
     public CompiledExpression compile(Expr expression, ToIntFunction<Slot> layout) {
-        return new CompiledExpression(new Parts(layout).of(expression), expression.type());
+        return new CompiledExpression(new Parts(layout, true).of(expression), expression.type());
     }
 
     /** Computed once for each run, when the first row reaches it. */
@@ -69,9 +70,12 @@ public final class ExpressionCompiler {
     /** The parts of one expression. A part that a rewrite has repeated is compiled once. */
     private final class Parts {
         private final ToIntFunction<Slot> layout;
+        private final boolean findsEntries;
         private final IdentityHashMap<Expr, Computation> compiled = new IdentityHashMap<>();
 
-        Parts(ToIntFunction<Slot> layout) {
+        /** @param findsEntries whether a function of one string is computed for each entry of its dictionary */
+        Parts(ToIntFunction<Slot> layout, boolean findsEntries) {
+            this.findsEntries = findsEntries;
             this.layout = layout;
         }
 
@@ -112,9 +116,17 @@ public final class ExpressionCompiler {
                             array.type().element(),
                             of(body),
                             body.isRepeatable() && !body.contains(Slot.class::isInstance));
-                case Call call -> call(call);
+                case Call call -> findsEntries ? perEntry(call) : call(call);
                 default -> throw new NotCompilable(part.getClass().getSimpleName());
             };
+        }
+
+        private Computation perEntry(Call call) {
+            Slot string = strings.soleOperand(call);
+            if (string == null || VectorFunction.changesNothing(call)) {
+                return call(call);
+            }
+            return new PerEntry(layout.applyAsInt(string), new Parts(_ -> 0, false).of(call));
         }
 
         private Computation call(Call call) {

@@ -1,5 +1,6 @@
 package io.tidewater.executor.expression;
 
+import io.tidewater.executor.vector.Arena;
 import io.tidewater.executor.vector.LongValues;
 import io.tidewater.executor.vector.Representation;
 import io.tidewater.executor.vector.Rows;
@@ -24,16 +25,16 @@ record Junction(boolean decisive, List<Computation> terms) implements Computatio
             var _ = open.decide(Selections.where(decisive, truths, open.size()));
             run.holdTemporaries(held);
         }
-        long[] values = new long[rows.size()];
+        long[] values = Arena.longs(rows.size());
         long[] nulls = Bits.allocate(rows.size());
-        Arrays.fill(values, decisive ? 1 : 0);
+        Arrays.fill(values, 0, rows.size(), decisive ? 1 : 0);
         for (int row : open.remaining()) {
             values[row] ^= 1;
             if (Bits.get(unknown, row)) {
                 Bits.set(nulls, row);
             }
         }
-        return new LongValues(Representation.BOOLEAN, values.length, values, Bits.count(nulls) == 0 ? null : nulls);
+        return new LongValues(Representation.BOOLEAN, rows.size(), values, Bits.count(nulls) == 0 ? null : nulls);
     }
 
     @Override

@@ -108,7 +108,12 @@ final class Conversions {
 
     private static @Nullable LongValues within(LongValues result, long least, long most) {
         long[] values = result.values();
-        for (int row = 0; row < result.size(); row++) {
+        // The compiler makes vector instructions of this loop.
+        long outside = 0;
+        for (int row = 0, size = result.size(); row < size; row++) {
+            outside |= (values[row] - least) | (most - values[row]);
+        }
+        for (int row = 0; outside < 0 && row < result.size(); row++) {
             if ((values[row] < least || values[row] > most) && !result.isNull(row)) {
                 return null;
             }

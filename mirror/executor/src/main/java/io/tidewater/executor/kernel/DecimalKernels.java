@@ -2,11 +2,12 @@ package io.tidewater.executor.kernel;
 
 import com.google.common.math.LongMath;
 import io.tidewater.dialect.plan.PrimitiveBody.NumericOperator;
+import io.tidewater.executor.vector.Arena;
 import io.tidewater.executor.vector.LongValues;
 import io.tidewater.executor.vector.Unscaled;
 import io.tidewater.table.vector.Bits;
 import java.math.RoundingMode;
-import java.util.function.LongBinaryOperator;
+import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Arithmetic on numerics that fit a long. Where a result or its scale does not, it throws ArithmeticException. */
@@ -25,16 +26,14 @@ final class DecimalKernels {
         }
         long[] nulls = in.nulls();
         return switch (operator) {
-            case ADD -> aligned(left, right, nulls, Math::addExact);
-            case SUBTRACT -> aligned(left, right, nulls, Math::subtractExact);
+            case ADD -> aligned(left, right, nulls, (a, b) -> sums(a, b, false, nulls));
+            case SUBTRACT -> aligned(left, right, nulls, (a, b) -> sums(a, b, true, nulls));
             case DIVIDE -> null;
-            case REMAINDER -> aligned(left, right, nulls, (a, b) -> a % b);
+            case REMAINDER -> aligned(left, right, nulls, (a, b) -> Loops.zip(a, b, nulls, (x, y) -> x % y));
             case MULTIPLY ->
                 LongValues.decimals(
                         in.size(),
-                        right.size() == 1 && right.values()[0] == 1
-                                ? left.values()
-                                : Loops.zip(left, right, nulls, Math::multiplyExact),
+                        right.size() == 1 && right.values()[0] == 1 ? left.values() : products(left, right, nulls),
                         nulls,
                         checkedScale((long) left.scale() + right.scale()),
                         shownScales(left, right, true));
@@ -44,8 +43,18 @@ final class DecimalKernels {
         };
     }
 
+    private static long[] sums(LongValues left, LongValues right, boolean subtracts, long @Nullable [] nulls) {
+        long[] small = SmallArithmetic.add(left, right, subtracts);
+        return small != null ? small : Loops.zip(left, right, nulls, subtracts ? Math::subtractExact : Math::addExact);
+    }
+
+    private static long[] products(LongValues left, LongValues right, long @Nullable [] nulls) {
+        long[] small = SmallArithmetic.multiply(left, right);
+        return small != null ? small : Loops.zip(left, right, nulls, Math::multiplyExact);
+    }
+
     private static LongValues spread(LongValues uniform, int size) {
-        return (LongValues) uniform.take(new int[size]);
+        return (LongValues) uniform.take(Arena.zeroInts(size));
     }
 
     private static LongValues withDigits(LongValues like, long[] digits) {
@@ -53,14 +62,15 @@ final class DecimalKernels {
     }
 
     private static LongValues aligned(
-            LongValues left, LongValues right, long @Nullable [] nulls, LongBinaryOperator function) {
+            LongValues left,
+            LongValues right,
+            long @Nullable [] nulls,
+            BiFunction<LongValues, LongValues, long[]> function) {
         int scale = Math.max(left.scale(), right.scale());
-        long[] digits = Loops.zip(
-                round(left, scale, RoundingMode.UNNECESSARY),
-                round(right, scale, RoundingMode.UNNECESSARY),
-                nulls,
-                function);
-        return LongValues.decimals(digits.length, digits, nulls, scale, shownScales(left, right, false));
+        long[] digits = function.apply(
+                round(left, scale, RoundingMode.UNNECESSARY), round(right, scale, RoundingMode.UNNECESSARY));
+        return LongValues.decimals(
+                Math.max(left.size(), right.size()), digits, nulls, scale, shownScales(left, right, false));
     }
 
     /** @param added whether a result shows the decimals of both operands together, or of the one that has more */
@@ -122,7 +132,7 @@ final class DecimalKernels {
                 nulls,
                 (a, b) ->
                         divide(below(ROUNDED_ONCE, Math.multiplyExact(a, raise)), Math.multiplyExact(b, lower), mode));
-        return LongValues.decimals(digits.length, digits, nulls, scale, null);
+        return LongValues.decimals(Math.max(dividends.size(), divisors.size()), digits, nulls, scale, null);
     }
 
     private static long divide(long dividend, long divisor, RoundingMode mode) {

@@ -1,6 +1,5 @@
 package io.tidewater.executor.kernel;
 
-import com.google.common.primitives.Longs;
 import io.tidewater.dialect.function.FunctionTable;
 import io.tidewater.dialect.plan.Call;
 import io.tidewater.dialect.plan.Comparison;
@@ -26,7 +25,9 @@ import io.tidewater.dialect.plan.PrimitiveBody.TextRewrite;
 import io.tidewater.dialect.plan.PrimitiveBody.TextTest;
 import io.tidewater.dialect.type.Kind;
 import io.tidewater.dialect.type.SqlType;
+import io.tidewater.dialect.value.TimeSteps;
 import io.tidewater.dialect.value.Timestamps;
+import io.tidewater.executor.vector.Arena;
 import io.tidewater.executor.vector.ByteValues;
 import io.tidewater.executor.vector.LongValues;
 import io.tidewater.executor.vector.Representation;
@@ -34,10 +35,14 @@ import io.tidewater.executor.vector.Selections;
 import io.tidewater.executor.vector.Vector;
 import io.tidewater.table.vector.Bits;
 import java.util.Optional;
+import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the loop for a call. */
 final class Kernels {
+    /** Their bounds would cost more than they save. */
+    private static final int FEW_TIMES = 16;
+
     private Kernels() {}
 
     static Kernel of(Call call) {
@@ -70,22 +75,23 @@ final class Kernels {
                     long[] nulls = in.nulls();
                     long[] out =
                             Loops.zip(Conversions.asBoxed(in.get(0)), Conversions.asBoxed(in.get(1)), nulls, function);
-                    return new LongValues(Representation.INTEGER, out.length, out, nulls);
+                    return new LongValues(Representation.INTEGER, in.size(), out, nulls);
                 };
             case OfDouble(var function) ->
                 in -> {
-                    long[] out = new long[in.size()];
-                    Loops.of(function, out.length)
-                            .mapDoubles(function, ((LongValues) in.get(0)).values(), in.nulls(), out);
-                    return new LongValues(Representation.FLOAT, out.length, out, in.nulls());
+                    long[] out = Arena.longs(in.size());
+                    Loops.of(function, in.size())
+                            .mapDoubles(function, ((LongValues) in.get(0)).values(), in.nulls(), out, in.size());
+                    return new LongValues(Representation.FLOAT, in.size(), out, in.nulls());
                 };
             case OfDoubles(var function) ->
                 in -> {
                     long[] nulls = in.nulls();
-                    long[] out = new long[in.size()];
-                    Loops.of(function, out.length)
-                            .zipDoubles(function, (LongValues) in.get(0), (LongValues) in.get(1), nulls, out);
-                    return new LongValues(Representation.FLOAT, out.length, out, nulls);
+                    long[] out = Arena.longs(in.size());
+                    Loops.of(function, in.size())
+                            .zipDoubles(
+                                    function, (LongValues) in.get(0), (LongValues) in.get(1), nulls, out, in.size());
+                    return new LongValues(Representation.FLOAT, in.size(), out, nulls);
                 };
             case TextMeasure(var given, boolean isTest) ->
                 isTest
@@ -165,7 +171,7 @@ final class Kernels {
     }
 
     private static Vector booleans(long[] truths, Operands in) {
-        return new LongValues(Representation.BOOLEAN, truths.length, truths, in.nulls());
+        return new LongValues(Representation.BOOLEAN, in.size(), truths, in.nulls());
     }
 
     private static @Nullable Vector ofLong(OfLong function, Operands in) {
@@ -173,10 +179,10 @@ final class Kernels {
         long[] nulls = in.nulls();
         long[] out;
         if (in.areUniformExcept(function.subject())) {
-            out = Loops.map(subject, function.given().apply(in.row(0)));
+            out = Loops.map(subject, forValues(function.given().apply(in.row(0)), subject));
         } else {
-            out = new long[in.size()];
-            for (int row = 0; row < out.length; row++) {
+            out = Arena.longs(in.size());
+            for (int row = 0; row < in.size(); row++) {
                 if (nulls == null || !Bits.get(nulls, row)) {
                     out[row] = function.given()
                             .apply(in.row(row))
@@ -184,8 +190,33 @@ final class Kernels {
                 }
             }
         }
-        return function.partial() && Longs.contains(out, OfLong.NONE)
+        return function.partial() && hasNone(out, in.size())
                 ? null
-                : new LongValues(Representation.INTEGER, out.length, out, nulls);
+                : new LongValues(Representation.INTEGER, in.size(), out, nulls);
+    }
+
+    private static LongUnaryOperator forValues(LongUnaryOperator function, LongValues subject) {
+        if (!(function instanceof TimeSteps steps) || subject.size() < FEW_TIMES) {
+            return function;
+        }
+        long[] values = subject.values();
+        long least = Long.MAX_VALUE;
+        long greatest = Long.MIN_VALUE;
+        for (int row = 0, size = subject.size(); row < size; row++) {
+            if (!subject.isNull(row)) {
+                least = Math.min(least, values[row]);
+                greatest = Math.max(greatest, values[row]);
+            }
+        }
+        return least > greatest ? function : steps.between(least, greatest);
+    }
+
+    /** A null row may seem to, which only costs time. */
+    private static boolean hasNone(long[] results, int size) {
+        long least = Long.MAX_VALUE;
+        for (int row = 0; row < size; row++) {
+            least = Math.min(least, results[row]);
+        }
+        return least == OfLong.NONE;
     }
 }

@@ -5,6 +5,7 @@ import io.tidewater.dialect.type.SqlType;
 import io.tidewater.executor.key.Groups;
 import io.tidewater.executor.key.Partners;
 import io.tidewater.executor.vector.Appender;
+import io.tidewater.executor.vector.Arena;
 import io.tidewater.executor.vector.ByteValues;
 import io.tidewater.executor.vector.LongValues;
 import io.tidewater.executor.vector.Representation;
@@ -43,7 +44,7 @@ public final class ListSearch {
         } else if (values.representation() == Representation.INTEGER && candidates.nulls() == null) {
             return ofIntegers((LongValues) values, (LongValues) candidates);
         }
-        int[] rows = new int[values.size()];
+        int[] rows = Arena.ints(values.size());
         int count = 0;
         for (int row = 0; row < rows.length; row++) {
             rows[count] = row;
@@ -55,15 +56,16 @@ public final class ListSearch {
     /** It has no branch that depends on the values. */
     private static int[] ofIntegers(LongValues values, LongValues candidates) {
         long[] integers = values.values();
-        long[] found = new long[values.size()];
+        int size = values.size();
+        long[] found = Arena.zeroLongs(size);
         for (int candidate = 0; candidate < candidates.size(); candidate++) {
             long wanted = candidates.values()[candidate];
-            for (int row = 0; row < found.length; row++) {
+            for (int row = 0; row < size; row++) {
                 long difference = integers[row] ^ wanted;
                 found[row] |= ~(difference | -difference) >>> 63;
             }
         }
-        return Selections.whereTrue(new LongValues(Representation.BOOLEAN, found.length, found, values.nulls()));
+        return Selections.whereTrue(new LongValues(Representation.BOOLEAN, size, found, values.nulls()));
     }
 
     private static boolean isAmong(Vector values, int row, Vector candidates) {
@@ -77,7 +79,7 @@ public final class ListSearch {
 
     private static int[] hashed(Vector values, Vector candidates) {
         long[] candidateHashes = new long[candidates.size()];
-        long[] hashes = new long[values.size()];
+        long[] hashes = Arena.zeroLongs(values.size());
         candidates.hashInto(candidateHashes);
         values.hashInto(hashes);
         int[] table = new int[4 * Integer.highestOneBit(candidates.size())];

@@ -1,6 +1,7 @@
 package io.tidewater.executor.kernel;
 
 import com.google.common.io.Resources;
+import io.tidewater.executor.vector.Arena;
 import io.tidewater.executor.vector.LongValues;
 import java.io.IOException;
 import java.lang.invoke.MethodHandles;
@@ -11,7 +12,8 @@ import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The loops that apply a function to each row which is not null. Floats come and go as their bits.
+ * The loops that apply a function to each row which is not null. Floats come and go as their bits. An array of results may be
+ * longer than its rows.
  *
  * <p>The JVM inlines a call only where it has met one or two classes. So each function that meets many rows gets a copy of the
  * loops' code for itself.
@@ -35,29 +37,41 @@ interface Loops {
         }
     };
 
-    void mapLongs(LongUnaryOperator function, long[] in, long @Nullable [] nulls, long[] out);
+    void mapLongs(LongUnaryOperator function, long[] in, long @Nullable [] nulls, long[] out, int size);
 
-    void mapDoubles(DoubleUnaryOperator function, long[] in, long @Nullable [] nulls, long[] out);
+    void mapDoubles(DoubleUnaryOperator function, long[] in, long @Nullable [] nulls, long[] out, int size);
 
-    void zipLongs(LongBinaryOperator function, LongValues left, LongValues right, long @Nullable [] nulls, long[] out);
+    void zipLongs(
+            LongBinaryOperator function,
+            LongValues left,
+            LongValues right,
+            long @Nullable [] nulls,
+            long[] out,
+            int size);
 
     void zipDoubles(
-            DoubleBinaryOperator function, LongValues left, LongValues right, long @Nullable [] nulls, long[] out);
+            DoubleBinaryOperator function,
+            LongValues left,
+            LongValues right,
+            long @Nullable [] nulls,
+            long[] out,
+            int size);
 
     static Loops of(Object function, int rows) {
         return rows < MIN_ROWS_FOR_COPY ? SHARED : COPIES.get(function.getClass());
     }
 
     static long[] map(LongValues in, LongUnaryOperator function) {
-        long[] out = new long[in.size()];
-        of(function, out.length).mapLongs(function, in.values(), in.nulls(), out);
+        long[] out = Arena.longs(in.size());
+        of(function, in.size()).mapLongs(function, in.values(), in.nulls(), out, in.size());
         return out;
     }
 
     /** Either operand may be uniform. */
     static long[] zip(LongValues left, LongValues right, long @Nullable [] nulls, LongBinaryOperator function) {
-        long[] out = new long[Math.max(left.size(), right.size())];
-        of(function, out.length).zipLongs(function, left, right, nulls, out);
+        int size = Math.max(left.size(), right.size());
+        long[] out = Arena.longs(size);
+        of(function, size).zipLongs(function, left, right, nulls, out, size);
         return out;
     }
 }

@@ -2,6 +2,7 @@ package io.tidewater.executor.kernel;
 
 import io.tidewater.dialect.plan.Comparison;
 import io.tidewater.dialect.value.ValueOrder;
+import io.tidewater.executor.vector.Arena;
 import io.tidewater.executor.vector.ByteValues;
 import io.tidewater.executor.vector.LongValues;
 import io.tidewater.executor.vector.Representation;
@@ -24,6 +25,9 @@ final class OrderKernels {
             if (left instanceof LongValues first
                     && right instanceof LongValues second
                     && first.scale() == second.scale()) {
+                if (second.size() == 1) {
+                    return byLimit(comparison, ranks(first), ranks(second)[0], in.size());
+                }
                 return ofLongs(
                         accepted, ranks(first), Operands.mask(first), ranks(second), Operands.mask(second), in.size());
             } else if (left instanceof ByteValues texts && right.size() == 1) {
@@ -63,7 +67,7 @@ final class OrderKernels {
      * @param accepted bit 0 for equal, 1 for greater and 2 for less
      */
     private static int[] ofLongs(int accepted, long[] lefts, int leftMask, long[] rights, int rightMask, int size) {
-        int[] rows = new int[size];
+        int[] rows = Arena.atLeastInts(size);
         int count = 0;
         for (int row = 0; row < size; row++) {
             long left = lefts[row & leftMask];
@@ -73,6 +77,25 @@ final class OrderKernels {
             long less = (difference ^ ((left ^ right) & (difference ^ left))) >>> 63;
             rows[count] = row;
             count += (accepted >> (int) (differs + less)) & 1;
+        }
+        return Selections.first(rows, count);
+    }
+
+    /** Each comparison with one value holds within a range, if that may wrap around. */
+    private static int[] byLimit(Comparison comparison, long[] values, long limit, int size) {
+        boolean below = comparison.holds(-1);
+        boolean above = comparison.holds(1);
+        long strict = comparison.holds(0) ? 0 : 1;
+        if (strict == 1 && below != above && limit == (below ? Long.MIN_VALUE : Long.MAX_VALUE)) {
+            return Selections.none();
+        }
+        long first = below && !above ? Long.MIN_VALUE : limit + strict;
+        long last = above && !below ? Long.MAX_VALUE : limit - strict;
+        int[] rows = Arena.atLeastInts(size);
+        int count = 0;
+        for (int row = 0; row < size; row++) {
+            rows[count] = row;
+            count += (Long.compareUnsigned(values[row] - first, last - first) - 1) >>> 31;
         }
         return Selections.first(rows, count);
     }
@@ -98,9 +121,9 @@ final class OrderKernels {
     }
 
     static @Nullable Vector extreme(Operands in, int sign) {
-        long[] best = new long[in.size()];
+        long[] best = Arena.longs(in.size());
         long[] nulls = Bits.allSet(in.size());
-        Arrays.fill(best, sign > 0 ? Long.MIN_VALUE : Long.MAX_VALUE);
+        Arrays.fill(best, 0, in.size(), sign > 0 ? Long.MIN_VALUE : Long.MAX_VALUE);
         if (!(in.get(0) instanceof LongValues first)) {
             return null;
         }
@@ -110,7 +133,7 @@ final class OrderKernels {
             }
             long[] values = Conversions.asBoxed(next).values();
             int mask = Operands.mask(next);
-            for (int row = 0; row < best.length; row++) {
+            for (int row = 0; row < in.size(); row++) {
                 if (!next.isNull(row & mask)) {
                     best[row] = sign > 0
                             ? Math.max(best[row], values[row & mask])
@@ -121,7 +144,7 @@ final class OrderKernels {
         }
         long[] absent = Bits.count(nulls) == 0 ? null : nulls;
         return first.representation() == Representation.DECIMAL
-                ? LongValues.decimals(best.length, best, absent, first.scale(), null)
-                : new LongValues(Representation.INTEGER, best.length, best, absent);
+                ? LongValues.decimals(in.size(), best, absent, first.scale(), null)
+                : new LongValues(Representation.INTEGER, in.size(), best, absent);
     }
 }

@@ -11,8 +11,8 @@ import org.jspecify.annotations.Nullable;
 /** The code of {@link Loops}. Its class file is loaded many times, so it can have no state, lambda or nested class. */
 final class PlainLoops implements Loops {
     @Override
-    public void mapLongs(LongUnaryOperator function, long[] in, long @Nullable [] nulls, long[] out) {
-        for (int row = 0; row < out.length; row++) {
+    public void mapLongs(LongUnaryOperator function, long[] in, long @Nullable [] nulls, long[] out, int size) {
+        for (int row = 0; row < size; row++) {
             if (nulls == null || !Bits.get(nulls, row)) {
                 out[row] = function.applyAsLong(in[row]);
             }
@@ -20,8 +20,8 @@ final class PlainLoops implements Loops {
     }
 
     @Override
-    public void mapDoubles(DoubleUnaryOperator function, long[] in, long @Nullable [] nulls, long[] out) {
-        for (int row = 0; row < out.length; row++) {
+    public void mapDoubles(DoubleUnaryOperator function, long[] in, long @Nullable [] nulls, long[] out, int size) {
+        for (int row = 0; row < size; row++) {
             if (nulls == null || !Bits.get(nulls, row)) {
                 out[row] = Double.doubleToRawLongBits(function.applyAsDouble(Double.longBitsToDouble(in[row])));
             }
@@ -30,12 +30,23 @@ final class PlainLoops implements Loops {
 
     @Override
     public void zipLongs(
-            LongBinaryOperator function, LongValues left, LongValues right, long @Nullable [] nulls, long[] out) {
+            LongBinaryOperator function,
+            LongValues left,
+            LongValues right,
+            long @Nullable [] nulls,
+            long[] out,
+            int size) {
         long[] lefts = left.values();
         long[] rights = right.values();
+        if (nulls == null && left.size() == right.size()) {
+            for (int row = 0; row < size; row++) {
+                out[row] = function.applyAsLong(lefts[row], rights[row]);
+            }
+            return;
+        }
         int leftMask = Operands.mask(left);
         int rightMask = Operands.mask(right);
-        for (int row = 0; row < out.length; row++) {
+        for (int row = 0; row < size; row++) {
             if (nulls == null || !Bits.get(nulls, row)) {
                 out[row] = function.applyAsLong(lefts[row & leftMask], rights[row & rightMask]);
             }
@@ -44,12 +55,17 @@ final class PlainLoops implements Loops {
 
     @Override
     public void zipDoubles(
-            DoubleBinaryOperator function, LongValues left, LongValues right, long @Nullable [] nulls, long[] out) {
+            DoubleBinaryOperator function,
+            LongValues left,
+            LongValues right,
+            long @Nullable [] nulls,
+            long[] out,
+            int size) {
         long[] lefts = left.values();
         long[] rights = right.values();
         int leftMask = Operands.mask(left);
         int rightMask = Operands.mask(right);
-        for (int row = 0; row < out.length; row++) {
+        for (int row = 0; row < size; row++) {
             if (nulls == null || !Bits.get(nulls, row)) {
                 out[row] = Double.doubleToRawLongBits(function.applyAsDouble(
                         Double.longBitsToDouble(lefts[row & leftMask]),

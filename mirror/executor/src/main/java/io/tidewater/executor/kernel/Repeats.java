@@ -2,6 +2,7 @@ package io.tidewater.executor.kernel;
 
 import static java.util.Objects.requireNonNull;
 
+import io.tidewater.executor.vector.Arena;
 import io.tidewater.executor.vector.ByteValues;
 import io.tidewater.executor.vector.LongValues;
 import io.tidewater.executor.vector.Representation;
@@ -42,9 +43,9 @@ final class Repeats {
     private static Repeats byCodes(Operands in, ByteValues bytes) {
         int[] codes = requireNonNull(bytes.codes());
         int ofNull = bytes.entryCount();
-        int[] numbers = new int[ofNull + 1];
-        int[] firstRows = new int[ofNull + 1];
-        int[] places = new int[in.size()];
+        int[] numbers = Arena.zeroInts(ofNull + 1);
+        int[] firstRows = Arena.zeroInts(ofNull + 1);
+        int[] places = Arena.ints(in.size());
         int count = 0;
         for (int row = 0; row < places.length; row++) {
             int entry = bytes.isNull(row) ? ofNull : codes[row];
@@ -71,11 +72,11 @@ final class Repeats {
         if (!varying.stream().allMatch(Repeats::printsAlikeIfEqual)) {
             return null;
         }
-        long[] hashes = new long[in.size()];
+        long[] hashes = Arena.zeroLongs(in.size());
         varying.forEach(operand -> operand.hashInto(hashes));
-        int[] numbers = new int[Math.min(SLOTS, 2 * Integer.highestOneBit(in.size()))];
-        int[] firstRows = new int[in.size()];
-        int[] places = new int[in.size()];
+        int[] numbers = Arena.zeroInts(Math.min(SLOTS, 2 * Integer.highestOneBit(in.size())));
+        int[] firstRows = Arena.ints(in.size());
+        int[] places = Arena.ints(in.size());
         int count = 0;
         for (int row = 0; row < places.length; row++) {
             int slot = (int) hashes[row] & (numbers.length - 1);

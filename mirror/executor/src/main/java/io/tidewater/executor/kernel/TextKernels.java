@@ -4,6 +4,7 @@ import io.tidewater.base.Work;
 import io.tidewater.dialect.collation.Collation;
 import io.tidewater.dialect.value.Utf8Builder;
 import io.tidewater.dialect.value.Utf8Spans;
+import io.tidewater.executor.vector.Arena;
 import io.tidewater.executor.vector.ByteValues;
 import io.tidewater.executor.vector.LongValues;
 import io.tidewater.executor.vector.Representation;
@@ -35,9 +36,9 @@ final class TextKernels {
     }
 
     static LongValues measure(ByteValues texts, Utf8Spans.Reader reader) {
-        long[] out = new long[texts.size()];
+        long[] out = Arena.zeroLongs(texts.size());
         long unnoted = 0;
-        for (int row = 0; row < out.length; row++) {
+        for (int row = 0; row < texts.size(); row++) {
             if (!texts.isNull(row)) {
                 int start = texts.start(row);
                 int end = texts.end(row);
@@ -45,21 +46,21 @@ final class TextKernels {
                 unnoted = noted(unnoted + end - start);
             }
         }
-        return new LongValues(Representation.INTEGER, out.length, out, texts.nulls());
+        return new LongValues(Representation.INTEGER, texts.size(), out, texts.nulls());
     }
 
     static ByteValues parts(ByteValues texts, Utf8Spans.Reader cutter) {
         long[] spans = measure(texts, cutter).values();
-        int[] offsets = new int[spans.length + 1];
-        for (int row = 0; row < spans.length; row++) {
+        int[] offsets = new int[texts.size() + 1];
+        for (int row = 0; row < texts.size(); row++) {
             offsets[row + 1] = Math.addExact(offsets[row], Utf8Spans.end(spans[row]) - Utf8Spans.start(spans[row]));
         }
         byte[] data = allocate(offsets);
-        for (int row = 0; row < spans.length; row++) {
+        for (int row = 0; row < texts.size(); row++) {
             System.arraycopy(
                     texts.data(), Utf8Spans.start(spans[row]), data, offsets[row], offsets[row + 1] - offsets[row]);
         }
-        return new ByteValues(Representation.TEXT, spans.length, data, offsets, spans.length, null, texts.nulls());
+        return new ByteValues(Representation.TEXT, texts.size(), data, offsets, texts.size(), null, texts.nulls());
     }
 
     static ByteValues rewrite(ByteValues texts, Utf8Spans.Writer writer) {

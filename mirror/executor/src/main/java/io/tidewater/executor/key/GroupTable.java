@@ -1,88 +1,59 @@
 package io.tidewater.executor.key;
 
 import io.tidewater.executor.vector.Appender;
+import io.tidewater.executor.vector.Representation;
 import io.tidewater.executor.vector.Vector;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
-/** Numbers the groups of batch after batch, and keeps copies of their keys. */
+/** Numbers the groups of block after block, and shows each one's keys as its first row had them. */
 public final class GroupTable {
-    private final List<Appender> keys = new ArrayList<>();
-    private long[] hashes = {};
+    private final KeyTable table = new KeyTable();
 
-    /** One more than the number of a group, or 0 at a free place. */
-    private int[] places = {};
+    /** For each key whose equal values can look different. */
+    private final List<@Nullable Appender> copies = new ArrayList<>();
 
-    private int count;
-
-    /** The number of each of these rows, no two of which have the same keys. */
-    public int[] add(List<Vector> distinct, int size) {
-        for (int i = keys.size(); i < distinct.size(); i++) {
-            keys.add(Appender.of(distinct.get(i).representation(), size));
-        }
-        reserve(count + size);
-        long[] given = new long[size];
-        distinct.forEach(key -> key.hashInto(given));
-        Vector[] known = keys().toArray(Vector[]::new);
-        Vector[] others = distinct.toArray(Vector[]::new);
-        int before = count;
-        int mask = places.length - 1;
-        int[] numbers = new int[size];
-        for (int row = 0; row < size; row++) {
-            int place = (int) given[row] & mask;
-            int group;
-            while ((group = places[place] - 1) >= 0
-                    && !(hashes[group] == given[row] && group < before && same(known, group, others, row))) {
-                place = (place + 1) & mask;
+    /** The group of each row, in an array that may be longer. There is at least one key. */
+    public int[] add(List<Vector> keys) {
+        int before = table.count();
+        int[] groups = table.add(keys);
+        for (int i = 0; i < keys.size(); i++) {
+            if (i == copies.size()) {
+                Representation of = keys.get(i).representation();
+                boolean varies =
+                        of == Representation.FLOAT || of == Representation.DECIMAL || of == Representation.BOXED;
+                copies.add(varies ? Appender.of(of, table.count()) : null);
             }
-            if (group < 0) {
-                group = count++;
-                places[place] = count;
-                hashes[group] = given[row];
-                for (int i = 0; i < others.length; i++) {
-                    keys.get(i).add(others[i], row);
+            Appender copy = copies.get(i);
+            for (int row = 0, next = before; copy != null && next < table.count(); row++) {
+                if (groups[row] == next) {
+                    copy.add(keys.get(i), row);
+                    next++;
                 }
             }
-            numbers[row] = group;
         }
-        return numbers;
-    }
-
-    private static boolean same(Vector[] some, int row, Vector[] others, int otherRow) {
-        for (int i = 0; i < some.length; i++) {
-            if (!some[i].same(row, others[i], otherRow)) {
-                return false;
-            }
-        }
-        return true;
-    }
-
-    private void reserve(int groups) {
-        if (groups > hashes.length) {
-            hashes = Arrays.copyOf(hashes, 2 * Integer.highestOneBit(groups));
-            places = new int[2 * hashes.length];
-            for (int group = 0, mask = places.length - 1; group < count; group++) {
-                int place = (int) hashes[group] & mask;
-                while (places[place] != 0) {
-                    place = (place + 1) & mask;
-                }
-                places[place] = group + 1;
-            }
-        }
+        return groups;
     }
 
     public int count() {
-        return count;
+        return table.count();
     }
 
     /** With a row for each group. */
     public List<Vector> keys() {
-        return keys.stream().map(Appender::vector).toList();
+        List<Vector> keys = new ArrayList<>(copies.size());
+        for (Appender copy : copies) {
+            keys.add(copy == null ? table.column(keys.size()) : copy.vector());
+        }
+        return keys;
     }
 
     public long retainedBytes() {
-        return 2L * Long.BYTES * hashes.length
-                + keys.stream().mapToLong(Appender::retainedBytes).sum();
+        long bytes = table.retainedBytes();
+        for (Appender copy : copies) {
+            bytes += copy == null ? 0 : copy.retainedBytes();
+        }
+        return bytes;
     }
 }

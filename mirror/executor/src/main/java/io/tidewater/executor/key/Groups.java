@@ -1,6 +1,6 @@
 package io.tidewater.executor.key;
 
-import io.tidewater.base.Work;
+import io.tidewater.executor.vector.Arena;
 import io.tidewater.executor.vector.Selections;
 import io.tidewater.executor.vector.Vector;
 import java.util.Arrays;
@@ -17,37 +17,28 @@ import org.jspecify.annotations.Nullable;
 public record Groups(int[] ofRows, int[] firstRows) {
     public static Groups of(List<Vector> keys, int size) {
         if (size <= 1 || keys.isEmpty()) {
-            return new Groups(new int[size], new int[Math.min(size, 1)]);
+            return new Groups(Arena.zeroInts(size), new int[Math.min(size, 1)]);
         }
-        KeyCodes all = KeyCodes.of(keys.getFirst());
-        int[] earlierRows = null;
-        for (int i = 1; i < keys.size(); i++) {
-            Work.step(size);
-            earlierRows = earlierRows == null && all.areMany() ? all.earlierRows() : earlierRows;
-            if (earlierRows == null || partsAny(keys.get(i), earlierRows)) {
-                all = all.and(KeyCodes.of(keys.get(i)));
-            }
+        var table = new KeyTable();
+        int[] ofRows = Selections.first(table.add(keys), size);
+        int[] firstRows = Arena.ints(table.count());
+        for (int row = 0, next = 0; next < firstRows.length; row++) {
+            firstRows[next] = row;
+            next += ofRows[row] == next ? 1 : 0;
         }
-        return ofCodes(all.codes(), all.bound());
+        return new Groups(ofRows, firstRows);
     }
 
-    private static boolean partsAny(Vector key, int[] earlierRows) {
-        for (int row = 0; row < earlierRows.length; row++) {
-            if (earlierRows[row] >= 0 && !key.same(earlierRows[row], key, row)) {
-                return true;
-            }
-        }
-        return false;
-    }
-
-    /** @param groups for each row a code below the bound, which it overwrites with the row's group */
-    public static Groups ofCodes(int[] groups, int bound) {
-        int size = groups.length;
-        int[] numbers = new int[bound];
-        int[] firstRows = new int[Math.min(size, bound)];
+    /** Its array of the rows' groups may be longer.
+     *
+     * @param codes for each row, one below the bound */
+    public static Groups ofCodes(int[] codes, int size, int bound) {
+        int[] numbers = Arena.atLeastZeroInts(bound);
+        int[] firstRows = Arena.atLeastInts(Math.min(size, bound));
+        int[] groups = Arena.atLeastInts(size);
         int count = 0;
         for (int row = 0; row < size; row++) {
-            int code = groups[row];
+            int code = codes[row];
             if (numbers[code] == 0) {
                 firstRows[count] = row;
                 numbers[code] = ++count;
@@ -57,12 +48,36 @@ public record Groups(int[] ofRows, int[] firstRows) {
         return new Groups(groups, Selections.first(firstRows, count));
     }
 
+    /** A group for each stretch of equal codes, though a later stretch may have the same. Null if they are more than so many. Its array of the rows' groups may be longer. */
+    public static @Nullable Groups ofStretches(int[] codes, int size, int most) {
+        int count = 1;
+        for (int row = 1; row < size; row++) {
+            int change = codes[row] ^ codes[row - 1];
+            count += (change | -change) >>> 31;
+        }
+        if (count > most) {
+            return null;
+        }
+        int[] groups = Arena.atLeastInts(size);
+        int[] firstRows = Arena.ints(count);
+        for (int row = size - 1, group = count - 1; row > 0; row--) {
+            groups[row] = group;
+            firstRows[group] = row;
+            int change = codes[row] ^ codes[row - 1];
+            group -= (change | -change) >>> 31;
+        }
+        groups[0] = 0;
+        firstRows[0] = 0;
+        return new Groups(groups, firstRows);
+    }
+
     /** The rows that hold the very same object, as those do to which a join or a subquery has given one array. */
     public static Groups ofCopies(Vector boxed) {
         var codes = new IdentityHashMap<@Nullable Object, Integer>();
         int[] ofRows = new int[boxed.size()];
         Arrays.setAll(ofRows, row -> codes.computeIfAbsent(boxed.get(row), _ -> codes.size()));
-        return ofCodes(ofRows, codes.size());
+        Groups groups = ofCodes(ofRows, ofRows.length, codes.size());
+        return new Groups(Selections.first(groups.ofRows, ofRows.length), groups.firstRows);
     }
 
     public int count() {

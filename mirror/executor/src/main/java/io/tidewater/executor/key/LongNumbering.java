@@ -1,83 +1,207 @@
 package io.tidewater.executor.key;
 
+import io.tidewater.table.vector.Bits;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
-/** Numbers distinct longs from 0, in the order in which they are added. */
+/** Numbers distinct longs from 0, in the order in which they are added. While they lie close together, each is an array's index. */
 final class LongNumbering {
     private static final long MULTIPLIER = 0x9e3779b97f4a7c15L;
+    private static final int LEAST_ROOM = 32;
+    private static final int NEIGHBOUR_BITS = 5;
 
-    /** By their numbers. */
-    private long[] keys;
+    private final Density density;
 
     /** One more than the number of each key, or 0 at a free place. */
-    private int[] table;
+    private int[] places = {};
+
+    /** The key of the first place, unless they are hashed. */
+    private long base;
+
+    /** By their numbers. Null unless they are hashed. */
+    private long @Nullable [] hashedKeys;
 
     private int count;
+    private int numberOfNull = -1;
 
-    LongNumbering(int expected) {
-        keys = new long[Math.max(expected, 2)];
-        table = tableFor(keys.length);
+    LongNumbering(Density density) {
+        this.density = density;
     }
 
     int count() {
         return count;
     }
 
-    int[] addAll(long[] values, int size) {
-        int[] found = new int[size];
-        for (int row = 0; row < size; row++) {
-            found[row] = row > 0 && values[row] == values[row - 1] ? found[row - 1] : add(values[row], size - row);
-        }
-        return found;
+    /** Or -1. */
+    int numberOfNull() {
+        return numberOfNull;
     }
 
-    /** With -1 for each value that was never added. Children mostly lie in the order of their parents, and then need no hash. */
-    int[] findAll(long[] values, int size) {
-        int[] found = new int[size];
-        int last = -1;
+    void add(long[] values, long @Nullable [] nulls, int size, int[] numbers) {
+        if (density.isDueAfter(size) && hashedKeys != null) {
+            arrange(values, 0, nulls == null ? size : Bits.nextSet(nulls, 0, size));
+        }
         for (int row = 0; row < size; row++) {
+            int end = nulls == null ? size : Bits.nextSet(nulls, row, size);
+            while ((row = addWhileRoom(values, row, end, numbers)) < end) {
+                arrange(values, row, end);
+            }
+            if (row < size) {
+                numberOfNull = numberOfNull < 0 ? count++ : numberOfNull;
+                numbers[row] = numberOfNull;
+            }
+        }
+    }
+
+    private int addWhileRoom(long[] values, int from, int to, int[] numbers) {
+        return hashedKeys == null
+                ? addClose(values, from, to, numbers)
+                : addHashed(hashedKeys, values, from, to, numbers);
+    }
+
+    private int addClose(long[] values, int from, int to, int[] numbers) {
+        int[] known = places;
+        long first = base;
+        for (int row = from; row < to; row++) {
+            long place = values[row] - first;
+            if (Long.compareUnsigned(place, known.length) >= 0) {
+                return row;
+            }
+            int number = known[(int) place];
+            if (number == 0) {
+                number = ++count;
+                known[(int) place] = number;
+            }
+            numbers[row] = number - 1;
+        }
+        return to;
+    }
+
+    private int addHashed(long[] keys, long[] values, int from, int to, int[] numbers) {
+        for (int row = from; row < to; ) {
             long value = values[row];
-            if (row == 0 || value != values[row - 1]) {
-                last = last + 1 < count && keys[last + 1] == value ? last + 1 : table[place(value)] - 1;
+            int place = placeOf(value, keys);
+            if (places[place] == 0) {
+                if (count >= keys.length) {
+                    return row;
+                }
+                keys[count] = value;
+                places[place] = ++count;
             }
-            found[row] = last;
+            int number = places[place] - 1;
+            do {
+                numbers[row++] = number;
+            } while (row < to && values[row] == value);
         }
-        return found;
+        return to;
     }
 
-    /** @param left the most keys that may still come, with this one */
-    private int add(long key, int left) {
-        int place = place(key);
-        if (table[place] == 0) {
-            if (count == keys.length) {
-                grow(count + Math.min(7 * count, left));
-                place = place(key);
-            }
-            keys[count] = key;
-            table[place] = ++count;
+    /** With -1 for each value that was never added. It changes nothing, so threads may do it at once. */
+    void find(long[] values, long @Nullable [] nulls, int size, int[] numbers) {
+        if (hashedKeys == null) {
+            findClose(values, size, numbers);
+        } else {
+            findHashed(hashedKeys, values, size, numbers);
         }
-        return table[place] - 1;
+        for (int row = 0; nulls != null && (row = Bits.nextSet(nulls, row, size)) < size; row++) {
+            numbers[row] = numberOfNull;
+        }
     }
 
-    private int place(long key) {
-        int mask = table.length - 1;
-        long mixed = key * MULTIPLIER;
-        int place = (int) (((mixed ^ (mixed >>> 32)) * MULTIPLIER) >>> 32) & mask;
-        while (table[place] != 0 && keys[table[place] - 1] != key) {
-            place = (place + 1) & mask;
+    private void findClose(long[] values, int size, int[] numbers) {
+        int[] known = places;
+        long first = base;
+        for (int row = 0; row < size; row++) {
+            long place = values[row] - first;
+            numbers[row] = Long.compareUnsigned(place, known.length) < 0 ? known[(int) place] - 1 : -1;
+        }
+    }
+
+    /** Children mostly come in stretches, in the order of their parents, and then need no hash. */
+    private void findHashed(long[] keys, long[] values, int size, int[] numbers) {
+        for (int row = 0, next = 0; row < size; ) {
+            long value = values[row];
+            int number = next < count && next != numberOfNull && keys[next] == value
+                    ? next
+                    : places[placeOf(value, keys)] - 1;
+            next = number + 1;
+            do {
+                numbers[row++] = number;
+            } while (row < size && values[row] == value);
+        }
+    }
+
+    /** Neighbouring keys have neighbouring places, so sorted ones seldom wait for memory. If those are taken, they all move on alike. */
+    private int placeOf(long key, long[] keys) {
+        int mask = places.length - 1;
+        long mixed = (key >>> NEIGHBOUR_BITS) * MULTIPLIER;
+        mixed = (mixed ^ (mixed >>> 32)) * MULTIPLIER;
+        int place = ((int) (mixed >>> 32) + (int) key) & mask;
+        while (places[place] != 0 && keys[places[place] - 1] != key) {
+            place = (place + ((int) (mixed >>> 8) | 1)) & mask;
         }
         return place;
     }
 
-    private void grow(int room) {
-        keys = Arrays.copyOf(keys, room);
-        table = tableFor(room);
+    /** By their numbers, in an array that may be longer. */
+    long[] keys() {
+        if (hashedKeys != null && count <= hashedKeys.length) {
+            return hashedKeys;
+        } else if (hashedKeys != null) {
+            return Arrays.copyOf(hashedKeys, count);
+        }
+        long[] keys = new long[count];
+        for (int place = 0; place < places.length; place++) {
+            if (places[place] != 0) {
+                keys[places[place] - 1] = base + place;
+            }
+        }
+        return keys;
+    }
+
+    /** Chooses its form anew, with room for the first of some values that are to come, and for all if they lie close. */
+    private void arrange(long[] coming, int from, int to) {
+        long[] keys = keys();
+        long least = Long.MAX_VALUE;
+        long greatest = Long.MIN_VALUE;
+        for (int row = from; row < to; row++) {
+            least = Math.min(least, coming[row]);
+            greatest = Math.max(greatest, coming[row]);
+        }
         for (int number = 0; number < count; number++) {
-            table[place(keys[number])] = number + 1;
+            if (number != numberOfNull) {
+                least = Math.min(least, keys[number]);
+                greatest = Math.max(greatest, keys[number]);
+            }
+        }
+        long span = greatest - least;
+        if (least <= greatest && span >= 0 && density.allows(span, count)) {
+            // Places wrap around with the longs, so room beyond their ends does no harm.
+            int spare = count == 0 ? 0 : (int) span / 2;
+            base = least - spare;
+            places = new int[(int) span + 1 + 2 * spare];
+            hashedKeys = null;
+            for (int number = 0; number < count; number++) {
+                if (number != numberOfNull) {
+                    places[(int) (keys[number] - base)] = number + 1;
+                }
+            }
+        } else if (hashedKeys == null || count >= hashedKeys.length) {
+            hash(Arrays.copyOf(keys, density.roomAfter(Math.max(count, LEAST_ROOM))));
         }
     }
 
-    private static int[] tableFor(int keys) {
-        return new int[Integer.highestOneBit(keys) * 4];
+    private void hash(long[] keys) {
+        hashedKeys = keys;
+        places = new int[Density.hashPlaces(keys.length)];
+        for (int number = 0; number < count; number++) {
+            if (number != numberOfNull) {
+                places[placeOf(keys[number], keys)] = number + 1;
+            }
+        }
+    }
+
+    long retainedBytes() {
+        return (long) Integer.BYTES * places.length + (hashedKeys == null ? 0 : (long) Long.BYTES * hashedKeys.length);
     }
 }

@@ -1,8 +1,8 @@
 package io.tidewater.executor.key;
 
+import io.tidewater.executor.vector.Arena;
 import io.tidewater.executor.vector.Selections;
 import io.tidewater.executor.vector.Vector;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -12,81 +12,83 @@ public final class Partners {
     /** A lower or upper bound for each probing row. */
     public record Bound(Vector values, boolean inclusive) {}
 
-    /** For each probing row, or -1 if it has no partner. */
-    private final int[] stretches;
+    /** Stretches of a list of rows. */
+    @SuppressWarnings("ArrayRecordComponent") // For speed.
+    record Stretches(int[] starts, int[] ends, int[] rows) {
+        /** One for each group, with its rows in their order. */
+        static Stretches of(int[] groupOfRow, int groups) {
+            int[] ends = Arena.zeroInts(groups);
+            for (int group : groupOfRow) {
+                ends[group]++;
+            }
+            int[] starts = Arena.ints(groups);
+            for (int group = 0, start = 0; group < groups; group++) {
+                starts[group] = start;
+                start += ends[group];
+                ends[group] = starts[group];
+            }
+            int[] rows = Arena.ints(groupOfRow.length);
+            for (int row = 0; row < rows.length; row++) {
+                rows[ends[groupOfRow[row]]++] = row;
+            }
+            return new Stretches(starts, ends, rows);
+        }
 
-    private final int[] starts;
-    private final int[] ends;
-    private final int[] rows;
+        long retainedBytes() {
+            return Integer.BYTES * (2L * starts.length + rows.length);
+        }
+    }
 
-    private Partners(int[] stretches, int[] starts, int[] ends, int[] rows) {
+    /** For each probing row its stretch, or without stretches its only partner. It is -1 if it has none. */
+    private final int[] found;
+
+    private final int size;
+
+    private final @Nullable Stretches stretches;
+
+    Partners(int[] found, int size, @Nullable Stretches stretches) {
+        this.size = size;
+        this.found = found;
         this.stretches = stretches;
-        this.starts = starts;
-        this.ends = ends;
-        this.rows = rows;
     }
 
     public static Partners all(int probing, int others) {
-        return new Partners(new int[probing], new int[1], new int[] {others}, Selections.all(others));
-    }
-
-    /** By keys that are not distinct, in the order of the other side's rows. Both sides' keys have the same representations. */
-    public static Partners withSameKeys(List<Vector> probing, List<Vector> others) {
-        int size = others.getFirst().size();
-        JoinedLongs longs = JoinedLongs.of(probing, others);
-        if (longs != null) {
-            return byLongs(longs, probing.getFirst().size(), size);
-        }
-        var numbering = new RowNumbering(others);
-        return inGroups(numbering.findAll(probing), numbering.numbers(), numbering.count());
-    }
-
-    private static Partners byLongs(JoinedLongs keys, int probing, int others) {
-        if (!KeyCodes.isDense(keys.span(), (probing + others) / 2)) {
-            var numbering = new LongNumbering(others);
-            int[] numbers = numbering.addAll(keys.others(), others);
-            return inGroups(numbering.findAll(keys.probing(), probing), numbers, numbering.count());
-        }
-        return inGroups(
-                keys.places(keys.probing(), probing), keys.places(keys.others(), others), (int) keys.span() + 1);
+        return new Partners(
+                Arena.atLeastZeroInts(probing),
+                probing,
+                new Stretches(new int[1], new int[] {others}, Selections.all(others)));
     }
 
     /** By the number of each row's group, in the order of the other side's rows. */
     public static Partners inGroups(int[] probing, int[] others, int groups) {
-        int[] starts = new int[groups + 1];
-        for (int group : others) {
-            starts[group + 1]++;
-        }
-        for (int group = 0; group < groups; group++) {
-            starts[group + 1] += starts[group];
-        }
-        int[] ends = starts.clone();
-        int[] rows = new int[others.length];
-        for (int row = 0; row < others.length; row++) {
-            rows[ends[others[row]]++] = row;
-        }
-        return new Partners(probing, starts, ends, rows);
+        return new Partners(probing, probing.length, Stretches.of(others, groups));
     }
 
-    /** The rows whose value lies within a probing row's bounds, of which there is at least one. */
-    public static Partners between(@Nullable Bound lower, @Nullable Bound upper, Vector others) {
-        int[] rows = RowOrder.ascending(List.of(others)).sorted(others.size());
-        int present = rows.length;
-        while (present > 0 && others.isNull(rows[present - 1])) {
-            present--;
-        }
+    /** The rows that are not null, by their values. */
+    public static int[] ascending(Vector values) {
+        return Selections.without(RowOrder.ascending(List.of(values)).sorted(values.size()), values.nulls());
+    }
+
+    /**
+     * The rows whose value lies within a probing row's bounds, of which there is at least one.
+     *
+     * @param sorted the others' rows, {@link #ascending}
+     */
+    public static Partners between(@Nullable Bound lower, @Nullable Bound upper, Vector others, int[] sorted) {
+        int present = sorted.length;
         int size = Objects.requireNonNull(lower != null ? lower : upper).values.size();
-        int[] starts = new int[size];
-        int[] ends = new int[size];
+        int[] starts = Arena.zeroInts(size);
+        int[] ends = Arena.zeroInts(size);
         for (int row = 0; row < size; row++) {
             if ((lower == null || !lower.values.isNull(row)) && (upper == null || !upper.values.isNull(row))) {
-                starts[row] = lower == null ? 0 : search(others, rows, 0, present, lower.values, row, !lower.inclusive);
+                starts[row] =
+                        lower == null ? 0 : search(others, sorted, 0, present, lower.values, row, !lower.inclusive);
                 ends[row] = upper == null
                         ? present
-                        : search(others, rows, starts[row], present, upper.values, row, upper.inclusive);
+                        : search(others, sorted, starts[row], present, upper.values, row, upper.inclusive);
             }
         }
-        return new Partners(Selections.all(size), starts, ends, rows);
+        return new Partners(Selections.all(size), size, new Stretches(starts, ends, sorted));
     }
 
     /** The first place whose value is at least a bound, or with {@code pastEqual} above it. */
@@ -106,51 +108,61 @@ public final class Partners {
 
     /** Takes their partners from the probing rows in which a key is null. */
     public void dropNulls(Vector key) {
-        for (int row = 0; key.nulls() != null && row < stretches.length; row++) {
+        for (int row = 0; key.nulls() != null && row < size; row++) {
             if (key.isNull(row)) {
-                stretches[row] = -1;
+                found[row] = -1;
             }
         }
     }
 
-    public int probingRows() {
-        return stretches.length;
+    /** Each probing row's partner or -1, if it is known that none has several. The array may be longer. */
+    public int @Nullable [] soleOnes() {
+        return stretches == null ? found : null;
     }
 
     public int count(int probingRow) {
-        int stretch = stretches[probingRow];
-        return stretch < 0 ? 0 : ends[stretch] - starts[stretch];
+        int at = found[probingRow];
+        return at < 0 ? 0 : stretches == null ? 1 : stretches.ends[at] - stretches.starts[at];
     }
 
     /** Of all probing rows together. */
     public long count() {
+        if (stretches == null) {
+            int missing = 0;
+            for (int row = 0; row < size; row++) {
+                missing += found[row] >>> 31;
+            }
+            return (long) size - missing;
+        }
         long total = 0;
-        for (int row = 0; row < stretches.length; row++) {
+        for (int row = 0; row < size; row++) {
             total += count(row);
         }
         return total;
     }
 
-    /** Writes all pairs, of which there are as many as the arrays are long. */
-    public void list(int[] probing, int[] partners) {
-        int filled = 0;
-        for (int row = 0; row < stretches.length; row++) {
-            int stretch = stretches[row];
-            int at = stretch < 0 ? 0 : starts[stretch];
-            int count = stretch < 0 ? 0 : ends[stretch] - at;
-            if (count == 1) {
+    /** Writes all pairs, of which there are so many. */
+    public void list(int[] probing, int[] partners, int count) {
+        if (stretches == null) {
+            for (int row = 0, filled = 0; filled < count; row++) {
                 probing[filled] = row;
-                partners[filled] = rows[at];
-            } else if (count > 1) {
-                Arrays.fill(probing, filled, filled + count, row);
-                System.arraycopy(rows, at, partners, filled, count);
+                partners[filled] = found[row];
+                filled += ~found[row] >>> 31;
             }
-            filled += count;
+            return;
+        }
+        for (int row = 0, filled = 0; filled < count; row++) {
+            if (found[row] >= 0) {
+                for (int at = stretches.starts[found[row]], end = stretches.ends[found[row]]; at < end; at++) {
+                    probing[filled] = row;
+                    partners[filled++] = stretches.rows[at];
+                }
+            }
         }
     }
 
     /** @param index below the row's {@link #count(int)} */
     public int partner(int probingRow, int index) {
-        return rows[starts[stretches[probingRow]] + index];
+        return stretches == null ? found[probingRow] : stretches.rows[stretches.starts[found[probingRow]] + index];
     }
 }

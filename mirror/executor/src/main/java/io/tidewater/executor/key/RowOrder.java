@@ -36,16 +36,6 @@ public final class RowOrder {
         return new RowOrder(Collections.nCopies(keys.size(), ASCENDING), keys::get);
     }
 
-    /** Longs that are ordered and equal as the values are. */
-    static long[] ranks(LongValues values) {
-        if (values.representation() != Representation.FLOAT) {
-            return values.values();
-        }
-        long[] ranks = new long[values.size()];
-        Arrays.setAll(ranks, values::rank);
-        return ranks;
-    }
-
     public int compare(int row, int other) {
         int order = 0;
         for (int index = 0; order == 0 && index < keys.length; index++) {

@@ -1,6 +1,8 @@
 package io.tidewater.executor.operator;
 
 import io.tidewater.dialect.plan.Slot;
+import io.tidewater.executor.vector.Arena;
+import io.tidewater.executor.vector.Codes;
 import io.tidewater.executor.vector.Selections;
 import io.tidewater.executor.vector.Vector;
 import io.tidewater.table.vector.Bits;
@@ -13,8 +15,16 @@ import org.jspecify.annotations.Nullable;
 final class ColumnGroup {
     /** Makes the step's columns. */
     interface Source {
-        /** @param rows as the {@link Access} allows, or null for all */
-        IntFunction<Vector> at(int @Nullable [] rows, boolean padded);
+        /**
+         * @param rows as the {@link Access} allows, or null for all
+         * @param count of those. Only for {@link Access#ANY_ROWS} may the array be longer.
+         */
+        IntFunction<Vector> at(int @Nullable [] rows, int count, boolean padded);
+
+        /** The same object for all blocks, if its rows are held. */
+        default @Nullable Object identity() {
+            return null;
+        }
     }
 
     /** For which rows a source may be asked. */
@@ -33,7 +43,9 @@ final class ColumnGroup {
     private final int sourceSize;
     private final ColumnGroup root;
     private final @Nullable ColumnGroup parent;
-    /** Its rows among the parent's. */
+    private final int size;
+
+    /** Its rows among the parent's. This and the next may be longer than it is. */
     private final int @Nullable [] choice;
 
     private final boolean padded;
@@ -48,13 +60,15 @@ final class ColumnGroup {
         this.source = source;
         this.access = access;
         sourceSize = size;
+        this.size = size;
         root = this;
         parent = null;
         choice = null;
         padded = false;
     }
 
-    private ColumnGroup(ColumnGroup parent, int[] choice, boolean pads) {
+    private ColumnGroup(ColumnGroup parent, int[] choice, int size, boolean pads) {
+        this.size = size;
         slots = parent.slots;
         source = parent.source;
         access = parent.access;
@@ -66,7 +80,7 @@ final class ColumnGroup {
     }
 
     static ColumnGroup of(Slot[] slots, int size, Vector[] vectors) {
-        var group = new ColumnGroup(slots, size, Access.STORED_ROWS, (_, _) -> {
+        var group = new ColumnGroup(slots, size, Access.STORED_ROWS, (_, _, _) -> {
             throw new IllegalStateException("All its columns are made");
         });
         group.vectors = vectors;
@@ -74,8 +88,8 @@ final class ColumnGroup {
     }
 
     /** @param pads whether -1 may stand for a row of nulls */
-    ColumnGroup take(int[] rows, boolean pads) {
-        return new ColumnGroup(this, rows, pads);
+    ColumnGroup take(int[] rows, int count, boolean pads) {
+        return new ColumnGroup(this, rows, count, pads);
     }
 
     /** Null if it has no such column. */
@@ -90,6 +104,22 @@ final class ColumnGroup {
         return null;
     }
 
+    Slot[] slots() {
+        return slots;
+    }
+
+    /** Whether its rows are just the source's. */
+    boolean isWhole() {
+        return parent == null;
+    }
+
+    /** Its origins, if the source's rows are held and no join has put nulls among them. */
+    @Nullable
+    Codes heldOrigins() {
+        Object held = source.identity();
+        return held == null || padded ? null : new Codes(held, sourceSize, origins(), null, size);
+    }
+
     int sourceSize() {
         return sourceSize;
     }
@@ -99,7 +129,7 @@ final class ColumnGroup {
         return !padded && Arrays.asList(slots).containsAll(wanted);
     }
 
-    /** For each of its rows, the source's. */
+    /** For each of its rows, the source's. The array may be longer. */
     int[] origins() {
         if (origins == null) {
             if (parent == null || choice == null) {
@@ -107,8 +137,9 @@ final class ColumnGroup {
             } else if (parent.parent == null) {
                 origins = choice;
             } else {
-                origins =
-                        padded ? composePadded(parent.origins(), choice) : Selections.compose(parent.origins(), choice);
+                origins = padded
+                        ? composePadded(parent.origins(), choice, size)
+                        : Selections.compose(parent.origins(), choice, size);
             }
         }
         return origins;
@@ -132,8 +163,7 @@ final class ColumnGroup {
 
     private Vector make(int index) {
         if (parent != null && choice != null) {
-            boolean fromRoot =
-                    root.made(index) != null || (access == Access.STORED_ROWS && 4L * choice.length >= sourceSize);
+            boolean fromRoot = root.made(index) != null || (access == Access.STORED_ROWS && 4L * size >= sourceSize);
             if (fromRoot && parent.made(index) == null) {
                 return pick(root.column(index), origins());
             }
@@ -144,16 +174,18 @@ final class ColumnGroup {
             }
         }
         if (maker == null) {
-            maker = parent == null ? source.at(null, false) : makerAt(origins());
+            maker = parent == null
+                    ? source.at(null, size, false)
+                    : access == Access.ANY_ROWS
+                            ? source.at(origins(), size, padded)
+                            : makerAt(Selections.first(origins(), size));
         }
         return maker.apply(index);
     }
 
     private IntFunction<Vector> makerAt(int[] rows) {
-        if (access == Access.ANY_ROWS) {
-            return source.at(rows, padded);
-        } else if (isAscending(rows)) {
-            return source.at(rows, false);
+        if (isAscending(rows)) {
+            return source.at(rows, size, false);
         }
         long[] chosen = Bits.allocate(sourceSize);
         for (int row : rows) {
@@ -161,7 +193,7 @@ final class ColumnGroup {
                 Bits.set(chosen, row);
             }
         }
-        int[] distinct = new int[Bits.count(chosen)];
+        int[] distinct = Arena.ints(Bits.count(chosen));
         int[] before = new int[chosen.length];
         for (int word = 0, count = 0; word < chosen.length; word++) {
             before[word] = count;
@@ -169,18 +201,18 @@ final class ColumnGroup {
                 distinct[count++] = word * Long.SIZE + Long.numberOfTrailingZeros(bits);
             }
         }
-        int[] places = new int[rows.length];
+        int[] places = Arena.ints(rows.length);
         for (int i = 0; i < rows.length; i++) {
             int row = rows[i];
             places[i] =
                     row < 0 ? -1 : before[row / Long.SIZE] + Long.bitCount(chosen[row / Long.SIZE] & ((1L << row) - 1));
         }
-        IntFunction<Vector> once = source.at(distinct, false);
+        IntFunction<Vector> once = source.at(distinct, distinct.length, false);
         return index -> pick(once.apply(index), places);
     }
 
     private Vector pick(Vector vector, int[] rows) {
-        return padded ? vector.takeOrNull(rows) : vector.take(rows);
+        return padded ? vector.takeOrNull(rows, size) : vector.take(rows, size);
     }
 
     private static boolean isAscending(int[] rows) {
@@ -194,9 +226,9 @@ final class ColumnGroup {
         return true;
     }
 
-    private static int[] composePadded(int[] first, int[] then) {
-        int[] rows = new int[then.length];
-        for (int i = 0; i < rows.length; i++) {
+    private static int[] composePadded(int[] first, int[] then, int count) {
+        int[] rows = Arena.atLeastInts(count);
+        for (int i = 0; i < count; i++) {
             rows[i] = then[i] < 0 ? -1 : first[then[i]];
         }
         return rows;

@@ -61,8 +61,8 @@ public final class CompiledQuery {
         outputs = query.slots().toArray(Slot[]::new);
         operands = compiler.operands();
         places = compiler.places();
-        List<Streams.Grouping> groupings = compiler.outerGroupings();
-        streamable = Suppliers.memoize(() -> Streams.candidates(query, scans, groupings));
+        List<Streams.Site> sites = compiler.sites();
+        streamable = Suppliers.memoize(() -> Streams.candidates(query, scans, sites));
     }
 
     /** @throws NotCompilable if it has a part that only DuckDB can run */
@@ -108,15 +108,14 @@ public final class CompiledQuery {
         return run(new QueryRun(evaluator, operands, scans, maxRows, betweenSteps, places), RowSet.ONE_ROW);
     }
 
-    /** Chooses the scans that its groupings could take batch by batch, among those that are worth it. */
+    /** Chooses the scans that it could take block by block, among those that are worth it. */
     public Streams streams(IntFunction<Scan> scans, Predicate<Scan> isWorthIt) {
         return new Streams(streamable.get(), scans, isWorthIt);
     }
 
     /**
-     * The same with those scans on several threads. Their rows are never all held, and do not count against {@code maxRows}.
-     *
-     * @throws TooLarge also if their groups are so many that little is gained by grouping each thread's rows
+     * The same with those scans streamed, on several threads while there are free ones. Their rows are never all held, and do not
+     * count against {@code maxRows}.
      */
     public Result run(Evaluator evaluator, Streams streams, Helpers helpers, long maxRows, Runnable betweenSteps) {
         var run = new QueryRun(evaluator, operands, streams.scans(), maxRows, betweenSteps, places);

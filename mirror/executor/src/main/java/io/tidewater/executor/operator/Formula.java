@@ -47,7 +47,7 @@ record Formula(CompiledExpression compiled, List<Slot> deciding) {
         Vector values = copies == null
                 ? compiled.evaluate(new OperandRows(rows, run), run)
                 : compiled.evaluate(new OperandRows(rows.keep(copies.firstRows()), run), run)
-                        .take(copies.ofRows());
+                        .take(copies.ofRows(), rows.size());
         Work.charge(values.retainedBytes());
         return values;
     }

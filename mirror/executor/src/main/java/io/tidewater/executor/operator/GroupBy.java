@@ -1,6 +1,7 @@
 package io.tidewater.executor.operator;
 
 import com.google.common.collect.Lists;
+import io.tidewater.base.Work;
 import io.tidewater.dialect.plan.Aggregate;
 import io.tidewater.dialect.plan.AggregateFunction;
 import io.tidewater.dialect.plan.Expr;
@@ -9,10 +10,11 @@ import io.tidewater.dialect.plan.Slot;
 import io.tidewater.dialect.type.SqlType;
 import io.tidewater.executor.aggregate.Aggregates;
 import io.tidewater.executor.aggregate.BatchGroups;
-import io.tidewater.executor.aggregate.SharedInputs;
 import io.tidewater.executor.key.GroupTable;
-import io.tidewater.executor.key.Groups;
-import io.tidewater.executor.vector.Selections;
+import io.tidewater.executor.vector.Arena;
+import io.tidewater.executor.vector.Codes;
+import io.tidewater.executor.vector.EntryMap;
+import io.tidewater.executor.vector.LongValues;
 import io.tidewater.executor.vector.Vector;
 import java.util.ArrayList;
 import java.util.List;
@@ -20,16 +22,23 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One row for each group of each grouping set. In a correlated step, each owner has groups of its own. */
-final class GroupBy implements Operator {
+final class GroupBy implements Operator, Folding {
     /**
      * @param keys the places of its keys among all
      * @param marks the value of each call of {@code grouping}
      */
     private record GroupingSet(List<Integer> keys, List<Long> marks) {}
 
+    /** With fewer streamed rows for each, remembering a held row's group does not pay. */
+    private static final int ROWS_PER_HELD_ROW = 4;
+
     private final Operator input;
     private final boolean correlated;
     private final List<Formula> keys;
+
+    /** Those that the keys read. */
+    private final List<Slot> keyOperands;
+
     private final Aggregates aggregates;
     private final List<GroupingSet> sets;
     /** Of the keys, the aggregates and the marks. */
@@ -48,6 +57,9 @@ final class GroupBy implements Operator {
         List<Plan.Projection> totals =
                 calls.stream().filter(call -> !isMark(call)).toList();
         keys = compiler.formulas(Lists.transform(grouping.keys(), Plan.Projection::value));
+        keyOperands = List.copyOf(compiler.facts()
+                .of(Lists.transform(grouping.keys(), Plan.Projection::value))
+                .outer());
         aggregates = Aggregates.compile(
                 totals.stream().map(call -> (Aggregate) call.value()).toList(), compiler::expression);
         List<Slot> keySlots = Lists.transform(grouping.keys(), Plan.Projection::slot);
@@ -76,108 +88,192 @@ final class GroupBy implements Operator {
 
     @Override
     public RowSet run(QueryRun run, RowSet outer, @Nullable Prefix prefix) {
-        StreamedGrouping streamed = run.streamed(this);
+        StreamedScan streamed = run.streamed(this);
         if (streamed != null) {
             return streamed.rows(run);
         }
-        RowSet rows = input.run(run, outer, null);
-        List<Vector> values = Formula.evaluate(keys, rows, run);
-        List<RowSet> parts = new ArrayList<>(sets.size());
-        for (GroupingSet set : sets) {
+        var all = new AllSets(outer, false);
+        all.add(input.run(run, outer, null), run);
+        Work.charge(all.retainedBytes());
+        return all.rows(run);
+    }
+
+    /** Whether its rows may come block by block. */
+    boolean canFold() {
+        return !correlated && aggregates.takeBatches();
+    }
+
+    @Override
+    public Partial begin(QueryRun run) {
+        return new AllSets(RowSet.ONE_ROW, true);
+    }
+
+    private final class AllSets implements Partial {
+        private final RowSet outer;
+        private final List<OneSet> parts = new ArrayList<>(sets.size());
+        private boolean hasRows;
+
+        AllSets(RowSet outer, boolean inBlocks) {
+            this.outer = outer;
+            sets.forEach(set -> parts.add(new OneSet(set, correlated ? outer : RowSet.ONE_ROW, inBlocks)));
+        }
+
+        @Override
+        public void add(QueryRun run) {
+            add(input.run(run, outer, null), run);
+        }
+
+        void add(RowSet rows, QueryRun run) {
+            if (rows.isEmpty()) {
+                return;
+            }
+            hasRows = true;
+            Codes origins = parts.size() == 1 && sets.getFirst().keys.size() > 1 && run.takesBlocks()
+                    ? rows.heldOriginsOf(keyOperands)
+                    : null;
+            if (origins != null && origins.entryCount() <= run.streamedRows() / ROWS_PER_HELD_ROW) {
+                parts.getFirst().add(rows, origins, run);
+                return;
+            }
+            List<Vector> values = Formula.evaluate(keys, rows, run);
+            for (OneSet part : parts) {
+                part.add(rows, values, run);
+            }
+        }
+
+        /** The one with more groups takes the other's. */
+        @Override
+        public Partial merged(Partial partial, QueryRun run) {
+            var other = (AllSets) partial;
+            if (!hasRows || !other.hasRows) {
+                return hasRows ? this : other;
+            } else if (other.size() > size()) {
+                return other.merged(this, run);
+            }
+            for (int i = 0; i < parts.size(); i++) {
+                parts.get(i).merge(other.parts.get(i));
+            }
+            return this;
+        }
+
+        @Override
+        public RowSet rows(QueryRun run) {
+            List<RowSet> all = new ArrayList<>(parts.size());
+            for (OneSet part : parts) {
+                if (!hasRows && part.set.keys.isEmpty()) {
+                    part.add(RowSet.EMPTY, List.of(), run);
+                }
+                all.add(part.rows(run));
+            }
+            return Append.all(all, slots, outer);
+        }
+
+        @Override
+        public int size() {
+            int most = 0;
+            for (OneSet part : parts) {
+                most = Math.max(most, part.count());
+            }
+            return most;
+        }
+
+        @Override
+        public long retainedBytes() {
+            long bytes = 0;
+            for (OneSet part : parts) {
+                bytes += part.retainedBytes();
+            }
+            return bytes;
+        }
+    }
+
+    /** The groups of one set. Without keys, it has one for each owner, even for one without rows. */
+    private final class OneSet {
+        final GroupingSet set;
+        final GroupTable groups = new GroupTable();
+        final Aggregates.Accumulated totals;
+        private final RowSet owners;
+        private @Nullable EntryMap ofHeldRows;
+
+        OneSet(GroupingSet set, RowSet owners, boolean inBlocks) {
+            this.set = set;
+            this.owners = owners;
+            totals = aggregates.accumulate(inBlocks);
+        }
+
+        int count() {
+            return set.keys.isEmpty() ? owners.size() : groups.count();
+        }
+
+        void add(RowSet rows, List<Vector> values, QueryRun run) {
             run.handle(rows.size());
-            parts.add(set.keys.isEmpty() ? totals(set, rows, outer, run) : groups(set, rows, values, outer, run));
+            addTotals(rows, set.keys.isEmpty() ? rows.atLeastOwners() : groupsOf(rows, values), run);
         }
-        return Append.all(parts, slots, outer);
-    }
 
-    /** Whether it can be computed as {@link Partial}s. */
-    boolean canAccumulate() {
-        return !correlated
-                && sets.size() == 1
-                && sets.getFirst().keys.size() == keys.size()
-                && sets.getFirst().marks.isEmpty()
-                && aggregates.canAccumulate();
-    }
-
-    /** The groups of some of its input's rows. */
-    final class Partial {
-        private final GroupTable groups = new GroupTable();
-        private final Aggregates.Accumulated totals = aggregates.accumulate();
-
-        /** Adds all rows that the input has in this run. */
-        void add(QueryRun run) {
-            RowSet rows = input.run(run, RowSet.ONE_ROW, null);
-            if (!rows.isEmpty()) {
-                run.handle(rows.size());
-                List<Vector> values = Formula.evaluate(keys, rows, run);
-                Groups own = Groups.of(values, rows.size());
-                int[] numbers = groups.add(SharedInputs.take(values, own.firstRows()), own.count());
-                totals.add(new OperandRows(rows, run), new BatchGroups(own.ofRows(), numbers, groups.count()), run);
+        /** For keys that all come from one held side, as a customer's id and name do. They are computed once for each row there. */
+        void add(RowSet rows, Codes origins, QueryRun run) {
+            run.handle(rows.size());
+            int[] ofRows = Arena.atLeastInts(rows.size());
+            if (ofHeldRows == null) {
+                ofHeldRows = new EntryMap();
             }
+            ofHeldRows.map(origins, ofRows, fresh -> {
+                RowSet firsts = rows.keep(fresh);
+                return groupsOf(firsts, Formula.evaluate(keys, firsts, run));
+            });
+            addTotals(rows, ofRows, run);
         }
 
-        void merge(Partial other) {
-            if (other.groups.count() > 0) {
-                int[] numbers = groups.add(other.groups.keys(), other.groups.count());
-                totals.merge(other.totals, numbers, groups.count());
+        private int[] groupsOf(RowSet rows, List<Vector> values) {
+            List<Vector> by = rows.ownerKeys();
+            for (int key : set.keys) {
+                by.add(values.get(key));
             }
+            return groups.add(by);
         }
 
-        RowSet rows(QueryRun run) {
-            if (groups.count() == 0) {
-                return keys.isEmpty() ? totals(sets.getFirst(), RowSet.EMPTY, RowSet.ONE_ROW, run) : RowSet.EMPTY;
-            }
-            run.handle(groups.count());
-            List<Vector> columns = new ArrayList<>(groups.keys());
-            columns.addAll(totals.results(groups.count()));
-            return RowSet.of(groups.count(), slots, columns.toArray(Vector[]::new));
-        }
-
-        /** Its groups, or the distinct values within them. */
-        int entries() {
-            return Math.max(groups.count(), totals.keptRows());
+        private void addTotals(RowSet rows, int[] ofRows, QueryRun run) {
+            boolean fillsNewGroups = !set.keys.isEmpty() || (!correlated && !rows.isEmpty());
+            totals.add(new OperandRows(rows, run), new BatchGroups(ofRows, rows.size(), count(), fillsNewGroups), run);
         }
 
         long retainedBytes() {
-            return groups.retainedBytes() + totals.retainedBytes();
+            return groups.retainedBytes()
+                    + totals.retainedBytes()
+                    + (ofHeldRows == null ? 0 : ofHeldRows.retainedBytes());
         }
-    }
 
-    /** Also for an owner without rows. */
-    private RowSet totals(GroupingSet set, RowSet rows, RowSet outer, QueryRun run) {
-        RowSet owners = correlated ? outer : RowSet.ONE_ROW;
-        return owners.with(slots, columns(set, new Vector[slots.length], rows, rows.owners(), owners.size(), run));
-    }
+        void merge(OneSet other) {
+            int[] numbers = set.keys.isEmpty() ? new int[1] : groups.add(other.groups.keys());
+            totals.merge(other.totals, numbers, count());
+        }
 
-    private RowSet groups(GroupingSet set, RowSet rows, List<Vector> values, RowSet outer, QueryRun run) {
-        if (rows.isEmpty()) {
-            return rows;
+        RowSet rows(QueryRun run) {
+            int count = count();
+            if (count == 0) {
+                return RowSet.EMPTY;
+            }
+            run.handle(count);
+            List<Vector> found = groups.keys();
+            Vector[] columns = new Vector[slots.length];
+            int next = 0;
+            for (; next < keys.size(); next++) {
+                int place = set.keys.indexOf(next);
+                columns[next] = place < 0
+                        ? Vector.repeat(slots[next].type(), null, count)
+                        : found.get(found.size() - set.keys.size() + place);
+            }
+            for (Vector total : totals.results(count)) {
+                columns[next++] = total;
+            }
+            for (Long mark : set.marks) {
+                columns[next++] = Vector.repeat(SqlType.INT8, mark, count);
+            }
+            if (set.keys.isEmpty()) {
+                return owners.with(slots, columns);
+            }
+            RowSet grouped = RowSet.of(count, slots, columns);
+            return correlated ? grouped.ownedBy(owners, RowSet.numbers((LongValues) found.getFirst())) : grouped;
         }
-        List<Vector> by = rows.ownerKeys();
-        set.keys.forEach(key -> by.add(values.get(key)));
-        Groups groups = Groups.of(by, rows.size());
-        Vector[] columns = new Vector[slots.length];
-        for (int key : set.keys) {
-            columns[key] = values.get(key).take(groups.firstRows());
-        }
-        RowSet grouped =
-                RowSet.of(groups.count(), slots, columns(set, columns, rows, groups.ofRows(), groups.count(), run));
-        return correlated ? grouped.ownedBy(outer, Selections.compose(rows.owners(), groups.firstRows())) : grouped;
-    }
-
-    /** Fills in all but the set's own keys. */
-    private Vector[] columns(
-            GroupingSet set, Vector[] columns, RowSet rows, int[] groupOfRows, int groups, QueryRun run) {
-        int next = 0;
-        for (; next < keys.size(); next++) {
-            columns[next] = columns[next] != null ? columns[next] : Vector.repeat(slots[next].type(), null, groups);
-        }
-        for (Vector total : aggregates.compute(new OperandRows(rows, run), groupOfRows, groups, run)) {
-            columns[next++] = total;
-        }
-        for (Long mark : set.marks) {
-            columns[next++] = Vector.repeat(SqlType.INT8, mark, groups);
-        }
-        return columns;
     }
 }

@@ -39,6 +39,11 @@ record InnerJoins(
         long rows() {
             return (long) left.rows().size() + right.rows().size();
         }
+
+        /** Those that cost anything for each block. */
+        long passingRows() {
+            return Pairing.passingRows(left.rows()) + Pairing.passingRows(right.rows());
+        }
     }
 
     @Override
@@ -54,7 +59,7 @@ record InnerJoins(
                 if (rows.isEmpty()) {
                     return rows;
                 }
-                parts.add(new Joined(numbered(rows, i), 1L << i));
+                parts.add(new Joined(numbered(rows, i, run), 1L << i));
             } else {
                 waiting |= 1L << i;
             }
@@ -75,8 +80,14 @@ record InnerJoins(
                         .sorted(rows.size()));
     }
 
-    private RowSet numbered(RowSet rows, int input) {
-        return numbers.isEmpty() ? rows : rows.numbered(numbers.get(input));
+    private RowSet numbered(RowSet rows, int input, QueryRun run) {
+        if (numbers.isEmpty()) {
+            return rows;
+        }
+        SharedRows shared = rows.shared();
+        return shared == null
+                ? rows.numbered(numbers.get(input))
+                : shared.numbered(numbers.get(input), run).view(run);
     }
 
     /** By a condition if there is one, or else with a lateral item, or else each row with each. */
@@ -125,6 +136,10 @@ record InnerJoins(
 
     /** The smallest two whose join does not multiply their rows, or else those whose join is smallest. */
     private static Joined joinCheapest(List<Edge> edges, QueryRun run) {
+        // Two held sides would be joined again for each block.
+        if (edges.size() > 1 && edges.stream().anyMatch(edge -> edge.passingRows() > 0)) {
+            edges.removeIf(edge -> edge.passingRows() == 0);
+        }
         edges.sort(Comparator.comparingLong(Edge::rows));
         Pairing best = null;
         long inputs = 0;
@@ -134,7 +149,7 @@ record InnerJoins(
                 best = pairing;
                 inputs = edge.left.inputs() | edge.right.inputs();
             }
-            if (best.candidates() <= edge.rows()) {
+            if (best.candidates() <= edge.passingRows()) {
                 break;
             }
         }
@@ -153,8 +168,8 @@ record InnerJoins(
         var found =
                 new Correlated.Owned(Formula.filter(lateral.filter, all.rows(), run), all.owners(), all.ownerOfRows());
         List<Formula> tests = Lists.transform(joining(part.inputs(), 1L << input), JoinCondition::whole);
-        var pairing =
-                new Pairing(part.rows(), numbered(found.rows().withoutOwners(), input), true, found.partners(), tests);
+        var pairing = new Pairing(
+                part.rows(), numbered(found.rows().withoutOwners(), input, run), true, found.partners(), tests);
         return new Joined(pairing.rows(run), part.inputs() | (1L << input));
     }
 }

@@ -26,6 +26,12 @@ import java.util.stream.Stream;
  * a subquery, so none passes a {@link Barrier}.
  */
 final class JoinCompiler {
+    private enum Need {
+        ROWS_IN_ORDER,
+        ROWS,
+        ROW_OF_EACH_OWNER
+    }
+
     private final PlanCompiler compiler;
     private final PlanFacts facts;
     private final List<Plan> items = new ArrayList<>();
@@ -41,15 +47,20 @@ final class JoinCompiler {
 
     /** @param correlated whether the rows must have owners */
     Operator compile(Plan from, List<Expr> where, boolean correlated) {
-        return compile(from, where, correlated, false);
+        return compile(from, where, correlated, Need.ROWS_IN_ORDER);
+    }
+
+    /** For a reader in whose result the order of the rows cannot show. */
+    Operator inAnyOrder(Plan from, List<Expr> where, boolean correlated) {
+        return compile(from, where, correlated, Need.ROWS);
     }
 
     /** For a correlated EXISTS. */
     Operator someRowOfEachOwner(Plan from, List<Expr> where) {
-        return compile(from, where, true, true);
+        return compile(from, where, true, Need.ROW_OF_EACH_OWNER);
     }
 
-    private Operator compile(Plan from, List<Expr> where, boolean correlated, boolean anyRowServes) {
+    private Operator compile(Plan from, List<Expr> where, boolean correlated, Need need) {
         flatten(from);
         conditions.addAll(where);
         // As in PostgreSQL, which tests the cheaper ones first.
@@ -76,7 +87,7 @@ final class JoinCompiler {
         }
         // What a correlated step gives one owner must not depend on the others, or two readers could disagree.
         boolean inOrder = items.size() > 1
-                && !anyRowServes
+                && need == Need.ROWS_IN_ORDER
                 && (correlated || facts.of(from).has(Trait.ORDERED));
         List<Slot> numbers = inOrder
                 ? Stream.generate(() -> new Slot(SqlType.INT8))
@@ -87,7 +98,13 @@ final class JoinCompiler {
                 .filter(i -> facts.of(items.get(i)).has(Trait.RECURSION))
                 .findFirst()
                 .orElse(0);
-        return new InnerJoins(compiler.formulas(gates), inputs, joining, driver, numbers, anyRowServes ? owning : 0);
+        return new InnerJoins(
+                compiler.formulas(gates),
+                inputs,
+                joining,
+                driver,
+                numbers,
+                need == Need.ROW_OF_EACH_OWNER ? owning : 0);
     }
 
     private static Operator filtered(Operator rows, List<Formula> filter) {
@@ -173,7 +190,7 @@ final class JoinCompiler {
             return new InnerJoins.Lateral(lateral, inputsOf(of.outer()), compiler.formulas(filter));
         }
         PlanFacts.Facts ofFilter = facts.of(filter);
-        Operator all = filtered(rows.get(), compiler.formulas(filter));
+        Operator all = compiler.side(() -> filtered(rows.get(), compiler.formulas(filter)));
         boolean reusable = ofFilter.rounds().isEmpty() && !ofFilter.has(Trait.VOLATILE);
         return new InnerJoins.Plain(reusable ? compiler.reusing(all, of) : all);
     }
@@ -203,7 +220,8 @@ final class JoinCompiler {
                     () -> new JoinCompiler(compiler).compile(padded, join.on(), true)));
         } else {
             List<Expr> on = new ArrayList<>(join.on());
-            Operator rows = new JoinCompiler(compiler).compile(padded, full ? List.of() : takeOwn(padded, on), false);
+            Operator rows = compiler.side(
+                    () -> new JoinCompiler(compiler).compile(padded, full ? List.of() : takeOwn(padded, on), false));
             Set<Slot> ofRight = Set.copyOf(padded.slots());
             ToLongFunction<Expr> sides = value -> facts.slotsOf(value).stream()
                     .mapToLong(slot -> ofRight.contains(slot) ? PaddingJoin.RIGHT : PaddingJoin.LEFT)

@@ -6,6 +6,9 @@ import org.jspecify.annotations.Nullable;
 record Once(Operator input, int place) implements Operator {
     @Override
     public RowSet run(QueryRun run, RowSet outer, @Nullable Prefix prefix) {
+        if (run.takesBlocks()) {
+            return run.held(this);
+        }
         var rows = (RowSet) run.kept(place);
         if (rows == null) {
             rows = input.run(run, RowSet.ONE_ROW, null);

@@ -3,6 +3,7 @@ package io.tidewater.executor.operator;
 import io.tidewater.dialect.plan.Slot;
 import io.tidewater.executor.operator.Pairing.Joined;
 import io.tidewater.executor.operator.Pairing.Pairs;
+import io.tidewater.executor.vector.Arena;
 import io.tidewater.executor.vector.Vector;
 import io.tidewater.table.vector.Bits;
 import java.util.Arrays;
@@ -47,11 +48,14 @@ final class PaddingJoin implements Operator {
         return switch (right) {
             case Plain plain -> {
                 RowSet others = plain.rows.run(run, outer, null);
-                Pairs pairs = own.isEmpty() || others.isEmpty()
-                        ? NO_PAIRS
-                        : Pairing.of(new Joined(own, LEFT), new Joined(others, RIGHT), plain.on, false, run)
-                                .pairs(run);
-                yield padded(own, others, pairs, run);
+                if (own.isEmpty() || others.isEmpty()) {
+                    yield padded(own, others, NO_PAIRS, run);
+                }
+                Pairing pairing = Pairing.of(new Joined(own, LEFT), new Joined(others, RIGHT), plain.on, false, run);
+                int[] sole = full ? null : pairing.soleOnesOfLeft();
+                yield sole == null
+                        ? padded(own, others, pairing.pairs(run), run)
+                        : own.beside(others.take(sole, own.size(), pairing.candidates() < own.size()));
             }
             case Lateral lateral -> {
                 Correlated.Owned found = lateral.rows.run(run, own);
@@ -62,7 +66,7 @@ final class PaddingJoin implements Operator {
     }
 
     private RowSet padded(RowSet own, RowSet others, Pairs pairs, QueryRun run) {
-        int[] next = new int[own.size()];
+        int[] next = Arena.zeroInts(own.size());
         for (int row : pairs.left()) {
             next[row]++;
         }
@@ -74,8 +78,8 @@ final class PaddingJoin implements Operator {
         }
         int[] alone = full ? withoutPartners(pairs.right(), others.size()) : NO_PAIRS.right();
         run.handle((long) size + alone.length);
-        int[] leftRows = new int[size + alone.length];
-        int[] rightRows = new int[leftRows.length];
+        int[] leftRows = Arena.ints(size + alone.length);
+        int[] rightRows = Arena.ints(leftRows.length);
         for (int i = 0; i < pairs.left().length; i++) {
             rightRows[next[pairs.left()[i]]++] = pairs.right()[i];
         }
@@ -105,7 +109,7 @@ final class PaddingJoin implements Operator {
 
     private static RowSet side(RowSet from, Slot[] slots, int[] rows, boolean pads) {
         if (!from.isEmpty()) {
-            return from.take(rows, pads);
+            return from.take(rows, rows.length, pads);
         }
         return RowSet.of(
                 rows.length,
@@ -113,7 +117,6 @@ final class PaddingJoin implements Operator {
                         slots,
                         rows.length,
                         ColumnGroup.Access.ANY_ROWS,
-                        (chosen, _) -> index ->
-                                Vector.repeat(slots[index].type(), null, (chosen == null ? rows : chosen).length)));
+                        (_, count, _) -> index -> Vector.repeat(slots[index].type(), null, count)));
     }
 }

@@ -1,15 +1,17 @@
 package io.tidewater.executor.operator;
 
 import com.google.common.primitives.Ints;
+import io.tidewater.base.Work;
 import io.tidewater.dialect.plan.Comparison;
+import io.tidewater.executor.key.JoinIndex;
 import io.tidewater.executor.key.Partners;
 import io.tidewater.executor.operator.JoinCondition.Sides;
+import io.tidewater.executor.vector.Arena;
 import io.tidewater.executor.vector.Selections;
 import io.tidewater.executor.vector.Vector;
 import io.tidewater.table.vector.Bits;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,6 +27,9 @@ final class Pairing {
     /** Each pair is a row of either side. */
     @SuppressWarnings("ArrayRecordComponent") // For speed.
     record Pairs(int[] left, int[] right) {}
+
+    @SuppressWarnings("ArrayRecordComponent") // For speed.
+    private record Sorted(Vector values, int[] rows) {}
 
     private final RowSet probing;
     private final RowSet others;
@@ -45,11 +50,10 @@ final class Pairing {
     /**
      * Of two sides that have rows.
      *
-     * @param leftMustProbe for {@link #leftRowsWithPartners}. Otherwise the smaller side is hashed.
+     * @param leftMustProbe for {@link #leftRowsWithPartners}. Otherwise a held side is indexed, or else the smaller.
      */
     static Pairing of(Joined left, Joined right, List<JoinCondition> conditions, boolean leftMustProbe, QueryRun run) {
-        run.examine((long) left.rows.size() + right.rows.size());
-        boolean leftProbes = leftMustProbe || left.rows.size() >= right.rows.size();
+        boolean leftProbes = leftMustProbe || passingRows(left.rows) >= passingRows(right.rows);
         Pairing byKeys =
                 leftProbes ? byKeys(left, right, true, conditions, run) : byKeys(right, left, false, conditions, run);
         if (byKeys != null) {
@@ -62,10 +66,15 @@ final class Pairing {
                 : byRange(left, right, true, ofRight, conditions, run);
     }
 
+    /** None if they are held for all blocks. */
+    static long passingRows(RowSet rows) {
+        return rows.shared() == null ? rows.size() : 0;
+    }
+
     private static @Nullable Pairing byKeys(
             Joined probing, Joined others, boolean leftProbes, List<JoinCondition> conditions, QueryRun run) {
         List<Vector> probingKeys = new ArrayList<>();
-        List<Vector> otherKeys = new ArrayList<>();
+        List<Formula> otherKeys = new ArrayList<>();
         List<Vector> strictKeys = new ArrayList<>();
         List<Formula> rest = new ArrayList<>();
         for (JoinCondition condition : conditions) {
@@ -75,7 +84,7 @@ final class Pairing {
                 continue;
             }
             probingKeys.add(sides.first().formula().evaluate(probing.rows, run));
-            otherKeys.add(sides.second().formula().evaluate(others.rows, run));
+            otherKeys.add(sides.second().formula());
             if (!sides.nullsMatch()) {
                 strictKeys.add(probingKeys.getLast());
             }
@@ -83,9 +92,20 @@ final class Pairing {
         if (probingKeys.isEmpty()) {
             return null;
         }
-        Partners partners = Partners.withSameKeys(probingKeys, otherKeys);
+        run.examine(probing.rows.size());
+        long lookups = run.lookups(others.rows, probing.rows.size());
+        JoinIndex index = run.derived(
+                others.rows, otherKeys, (rows, own) -> index(Formula.evaluate(otherKeys, rows, own), lookups, own));
+        Partners partners = run.probe(index, others.rows, probingKeys);
         strictKeys.forEach(partners::dropNulls);
         return new Pairing(probing.rows, others.rows, leftProbes, partners, rest);
+    }
+
+    static JoinIndex index(List<Vector> keys, long lookups, QueryRun run) {
+        run.examine(keys.getFirst().size());
+        var index = new JoinIndex(keys, lookups);
+        Work.charge(index.retainedBytes());
+        return index;
     }
 
     /** Two conditions that bound one value of the other side from both ends, or else any one that bounds a value. */
@@ -120,7 +140,8 @@ final class Pairing {
             List<JoinCondition> range,
             List<JoinCondition> conditions,
             QueryRun run) {
-        Vector values = null;
+        run.examine(probing.rows.size());
+        Formula bounded = null;
         Partners.Bound lower = null;
         Partners.Bound upper = null;
         List<Formula> rest = new ArrayList<>();
@@ -130,7 +151,7 @@ final class Pairing {
                 rest.add(condition.whole());
                 continue;
             }
-            values = values == null ? sides.first().formula().evaluate(others.rows, run) : values;
+            bounded = bounded == null ? sides.first().formula() : bounded;
             var bound = new Partners.Bound(
                     sides.second().formula().evaluate(probing.rows, run),
                     sides.comparison().holds(0));
@@ -140,10 +161,19 @@ final class Pairing {
                 upper = bound;
             }
         }
-        Partners partners = values == null
+        Sorted sorted = bounded == null ? null : sorted(others.rows, bounded, run);
+        Partners partners = sorted == null
                 ? Partners.all(probing.rows.size(), others.rows.size())
-                : Partners.between(lower, upper, values);
+                : Partners.between(lower, upper, sorted.values, sorted.rows);
         return new Pairing(probing.rows, others.rows, leftProbes, partners, rest);
+    }
+
+    private static Sorted sorted(RowSet others, Formula value, QueryRun run) {
+        return run.derived(others, value, (rows, own) -> {
+            own.handle(rows.size());
+            Vector values = value.evaluate(rows, own);
+            return new Sorted(values, Partners.ascending(values));
+        });
     }
 
     /** The most pairs that it can make. */
@@ -153,8 +183,23 @@ final class Pairing {
 
     /** Each pair as one row. */
     RowSet rows(QueryRun run) {
-        Pairs pairs = probed(run);
-        return (isEachOnce(pairs.left) ? probing : probing.take(pairs.left)).beside(others.take(pairs.right));
+        int[] sole = soleOnes();
+        if (sole != null && candidates == probing.size()) {
+            return probing.beside(others.take(sole, probing.size(), false));
+        }
+        Pairs pairs = rest.isEmpty() ? listed(run) : probed(run);
+        int count = rest.isEmpty() ? (int) candidates : pairs.left.length;
+        return (isEachOnce(pairs.left, count) ? probing : probing.take(pairs.left, count, false))
+                .beside(others.take(pairs.right, count, false));
+    }
+
+    /** Each row's partner on the right or -1, if it is known that none has several. */
+    int @Nullable [] soleOnesOfLeft() {
+        return leftProbes ? soleOnes() : null;
+    }
+
+    private int @Nullable [] soleOnes() {
+        return rest.isEmpty() ? partners.soleOnes() : null;
     }
 
     Pairs pairs(QueryRun run) {
@@ -177,11 +222,9 @@ final class Pairing {
             if (rest.isEmpty()) {
                 return probing.keep(open);
             } else if (count == 0) {
-                return probing.keep(IntStream.range(0, probing.size())
-                        .filter(row -> Bits.get(matched, row))
-                        .toArray());
+                return probing.keep(Selections.where(row -> Bits.get(matched, row), probing.size()));
             }
-            var batch = new Pairs(new int[count * width], new int[count * width]);
+            var batch = new Pairs(Arena.ints(count * width), Arena.ints(count * width));
             int filled = 0;
             for (int row : open) {
                 for (int index = tried; index < Math.min(tried + width, partners.count(row)); index++) {
@@ -198,21 +241,28 @@ final class Pairing {
         }
     }
 
-    private boolean isEachOnce(int[] rows) {
+    private boolean isEachOnce(int[] rows, int count) {
         int row = 0;
-        while (row < rows.length && rows[row] == row) {
+        while (row < count && rows[row] == row) {
             row++;
         }
-        return row == rows.length && row == probing.size();
+        return row == count && row == probing.size();
+    }
+
+    /** All candidates, in arrays that may be longer. */
+    private Pairs listed(QueryRun run) {
+        run.handle(candidates);
+        var all = new Pairs(Arena.atLeastInts((int) candidates), Arena.atLeastInts((int) candidates));
+        partners.list(all.left, all.right, (int) candidates);
+        return all;
     }
 
     /** With the probing side on the left, in its order. */
     private Pairs probed(QueryRun run) {
         if (rest.isEmpty()) {
-            run.handle(candidates);
-            var all = new Pairs(new int[(int) candidates], new int[(int) candidates]);
-            partners.list(all.left, all.right);
-            return all;
+            Pairs all = listed(run);
+            return new Pairs(
+                    Selections.first(all.left, (int) candidates), Selections.first(all.right, (int) candidates));
         }
         run.examine(candidates);
         var walk = new Walk();
@@ -242,8 +292,8 @@ final class Pairing {
         private int nextIndex;
 
         Pairs next(int count) {
-            int[] left = new int[count];
-            int[] right = new int[count];
+            int[] left = Arena.ints(count);
+            int[] right = Arena.ints(count);
             int row = nextRow;
             int index = nextIndex;
             for (int filled = 0; filled < count; ) {

@@ -1,6 +1,7 @@
 package io.tidewater.executor.operator;
 
 import com.google.common.collect.Lists;
+import com.google.common.math.LongMath;
 import io.tidewater.base.Work;
 import io.tidewater.dialect.Relation;
 import io.tidewater.dialect.ScanPlan;
@@ -13,11 +14,13 @@ import io.tidewater.dialect.plan.Core;
 import io.tidewater.dialect.plan.Expr;
 import io.tidewater.dialect.plan.Plan;
 import io.tidewater.dialect.plan.Plan.Projection;
+import io.tidewater.dialect.plan.PrimitiveBody.CollatedKey;
 import io.tidewater.dialect.plan.Slot;
 import io.tidewater.dialect.plan.SortKey;
 import io.tidewater.dialect.syntax.Query;
 import io.tidewater.dialect.type.SqlType;
 import io.tidewater.dialect.value.Footprint;
+import io.tidewater.executor.aggregate.Totals;
 import io.tidewater.executor.expression.CompiledExpression;
 import io.tidewater.executor.expression.ExpressionCompiler;
 import io.tidewater.executor.expression.NotCompilable;
@@ -55,7 +58,10 @@ final class PlanCompiler {
     private final IdentityHashMap<Plan, List<Projection>> subqueries = new IdentityHashMap<>();
     private final Map<CommonTable, Operator> commonTables = new HashMap<>();
     private final Map<CommonTable, OpenRecursion> recursions = new HashMap<>();
-    private final List<Streams.Grouping> outerGroupings = new ArrayList<>();
+    private final List<Streams.Site> sites = new ArrayList<>();
+
+    /** The indexes of the scans, in the order in which they were compiled. */
+    private final List<Integer> scansSoFar = new ArrayList<>();
 
     /** The first belong to the scans. */
     private int places;
@@ -88,9 +94,9 @@ final class PlanCompiler {
         return List.copyOf(operands);
     }
 
-    /** Those within no correlated step and no recursion. Each comes before those that it reads. */
-    List<Streams.Grouping> outerGroupings() {
-        return List.copyOf(outerGroupings.reversed());
+    /** The steps that could take a scan block by block. Each comes after those that it reads. */
+    List<Streams.Site> sites() {
+        return List.copyOf(sites);
     }
 
     /** How many things a run {@linkplain QueryRun#keep keeps}. */
@@ -123,7 +129,19 @@ final class PlanCompiler {
 
     /** Keeps an uncorrelated step's rows, if it stands where it may be asked for them again. */
     Operator reusing(Operator step, PlanFacts.Facts of) {
-        return nesting > 0 || !recursions.isEmpty() ? once(step, of) : step;
+        return isOutermost() ? step : once(step, of);
+    }
+
+    /** Compiles an uncorrelated input of a join. A scan that can be streamed stands only once, and so is compiled just now. */
+    Operator side(Supplier<Operator> step) {
+        int before = scansSoFar.size();
+        Operator compiled = step.get();
+        return new Side(compiled, Set.copyOf(scansSoFar.subList(before, scansSoFar.size())));
+    }
+
+    /** Whether the step at hand runs only once. */
+    private boolean isOutermost() {
+        return nesting == 0 && recursions.isEmpty();
     }
 
     /** Compiles a step that runs for outer rows of its own. */
@@ -226,6 +244,7 @@ final class PlanCompiler {
         if (Arrays.stream(indexes).anyMatch(index -> index < 0)) {
             throw new NotCompilable("a column that its answer does not depend on");
         }
+        scansSoFar.add(planned.index());
         return new TableRead(planned.index(), slots, indexes);
     }
 
@@ -315,11 +334,19 @@ final class PlanCompiler {
     private Operator grouping(Plan.Grouping grouping) {
         boolean correlated = isCorrelated(grouping);
         var calls = new ArrayList<>(used.among(grouping.aggregates()));
-        Operator rows = inTurn(
-                new JoinCompiler(this).compile(grouping.from(), grouping.where(), correlated), grouping.from(), calls);
+        boolean onlyTotals = grouping.keys().isEmpty()
+                && calls.stream()
+                        .map(call -> (Aggregate) call.value())
+                        .allMatch(call -> Totals.canKeep(call)
+                                && call.order().isEmpty()
+                                && !call.clauses().distinct());
+        var joins = new JoinCompiler(this);
+        Operator rows = onlyTotals
+                ? joins.inAnyOrder(grouping.from(), grouping.where(), correlated)
+                : inTurn(joins.compile(grouping.from(), grouping.where(), correlated), grouping.from(), calls);
         var groups = new GroupBy(rows, correlated, grouping, calls, this);
-        if (nesting == 0 && recursions.isEmpty()) {
-            outerGroupings.add(new Streams.Grouping(grouping, groups));
+        if (isOutermost() && groups.canFold()) {
+            sites.add(new Streams.Site(grouping, grouping.from(), groups));
         }
         return groups;
     }
@@ -356,7 +383,8 @@ final class PlanCompiler {
         values.addAll(Lists.transform(correlated || order.isEmpty() ? order : LeadingKeys.of(select), SortKey::value));
         values.addAll(arrangement.distinctOn());
 
-        Operator rows = new JoinCompiler(this).compile(select.from(), select.where(), correlated);
+        Operator joined = new JoinCompiler(this).compile(select.from(), select.where(), correlated);
+        Operator rows = joined;
         List<Projection> windows = takeOut(values, Aggregate.class::isInstance);
         rows = windows.isEmpty()
                 ? rows
@@ -372,6 +400,9 @@ final class PlanCompiler {
                 throw new NotCompilable("a limit that reads an outer row");
             }
             List<Formula> keys = formulas(values.subList(outputs.size(), values.size()));
+            if (rows.equals(joined)) {
+                rows = topRows(select, rows, values, keys);
+            }
             rows = new Arrange(
                     rows,
                     keys.subList(order.size(), keys.size()),
@@ -387,6 +418,41 @@ final class PlanCompiler {
                         .mapToObj(i -> new Projection(outputs.get(i).slot(), values.get(i)))
                         .toList(),
                 this);
+    }
+
+    /**
+     * Lets a select with an order and a limit take a scan block by block.
+     *
+     * @param rows straight from its FROM clause
+     * @param values its outputs, and then its sort keys
+     */
+    private Operator topRows(Plan.Select select, Operator rows, List<Expr> values, List<Formula> keys) {
+        Plan.Arrangement cut = select.arrangement();
+        List<SortKey> order = UsedSlots.orderOf(select);
+        if (!isOutermost()
+                || isCorrelated(select)
+                || order.isEmpty()
+                || !cut.distinctOn().isEmpty()
+                || cut.limit().isNull()
+                || !cut.limit().isKnownEarly()
+                || !cut.offset().isKnownEarly()
+                || select.from() instanceof Plan.Grouping) {
+            return rows;
+        }
+        List<Expr> keyValues = values.subList(values.size() - keys.size(), values.size());
+        ToLongFunction<QueryRun> limit = count(cut.limit(), Long.MAX_VALUE);
+        ToLongFunction<QueryRun> offset = count(cut.offset(), 0);
+        var top = new TopRows(
+                rows,
+                facts.of(values).outer().toArray(Slot[]::new),
+                order,
+                keys,
+                (int) keyValues.stream()
+                        .takeWhile(key -> !CollatedKey.dependsOnOtherRows(key))
+                        .count(),
+                run -> LongMath.saturatedAdd(limit.applyAsLong(run), offset.applyAsLong(run)));
+        sites.add(new Streams.Site(select, select.from(), top));
+        return top;
     }
 
     private ToLongFunction<QueryRun> count(Expr rows, long ifNull) {

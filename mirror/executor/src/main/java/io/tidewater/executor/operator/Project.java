@@ -51,7 +51,7 @@ final class Project implements Operator {
         }
         RowSet rows = passed.length == 0 ? from.withoutColumns() : from.renamed(passedFrom, passed);
         if (stable.length > 0) {
-            rows = rows.with(new ColumnGroup(stable, from.size(), Access.CHOSEN_ROWS, (chosen, _) -> {
+            rows = rows.with(new ColumnGroup(stable, from.size(), Access.CHOSEN_ROWS, (chosen, _, _) -> {
                 RowSet operands = chosen == null ? from : from.keep(chosen);
                 run.examine(operands.size());
                 return index -> stableValues.get(index).evaluate(operands, run);

@@ -4,32 +4,53 @@ import io.tidewater.base.MemoryAccount;
 import io.tidewater.base.Work;
 import io.tidewater.dialect.plan.Evaluator;
 import io.tidewater.executor.expression.Evaluation;
+import io.tidewater.executor.key.JoinIndex;
+import io.tidewater.executor.key.Partners;
+import io.tidewater.executor.vector.Vector;
 import io.tidewater.scan.Batch;
 import io.tidewater.scan.Scan;
-import java.util.Collections;
-import java.util.HashMap;
-import java.util.Iterator;
+import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Map;
+import java.util.Objects;
+import java.util.function.BiFunction;
+import java.util.function.Function;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
-/** All that changes while a compiled query runs, on one thread. */
+/** All that changes while a compiled query runs, on one thread. Each thread of a {@link StreamedScan} has another, for its blocks. */
 final class QueryRun extends Evaluation {
     /** All steps together may handle so many times the rows that any one may. */
     private static final int STEPS = 16;
+
+    /** And so many more for each row of a block. */
+    private static final int STEPS_PER_BLOCK = 64;
+
     /** What a step costs even for no rows. */
     private static final int ROWS_PER_STEP = 32;
+
+    /** What a run for blocks has beside that. */
+    private static final class Blocks {
+        final int scan;
+        final HeldSides sides;
+        final IdentityHashMap<Operator, SharedRows> held = new IdentityHashMap<>();
+        final IdentityHashMap<JoinIndex, Function<List<Vector>, Partners>> probers = new IdentityHashMap<>();
+        Batch current = new Batch(0, List.of());
+        long keptBytes;
+
+        Blocks(int scan, HeldSides sides) {
+            this.scan = scan;
+            this.sides = sides;
+        }
+    }
 
     private final List<Operand> operands;
     private final IntFunction<Scan> scans;
     private final long maxRows;
-    private final Runnable betweenSteps;
     private final @Nullable Object[] kept;
     private final long maxBytes = Work.heldBytes() + MemoryAccount.STATEMENTS.limitBytes() / 4;
-    private final Map<GroupBy, StreamedGrouping> streamed = new HashMap<>();
-    private int fedScan = -1;
-    private Iterator<Batch> fed = Collections.emptyIterator();
+    private final IdentityHashMap<Folding, StreamedScan> streamed = new IdentityHashMap<>(0);
+    private Runnable betweenSteps;
+    private @Nullable Blocks blocks;
     private long scanned;
     private long handled;
     private boolean partedTies;
@@ -53,37 +74,103 @@ final class QueryRun extends Evaluation {
         return operands.get(column);
     }
 
-    /** A run of the same query that has kept nothing yet, for the calling thread. */
-    QueryRun fork(Runnable betweenItsSteps) {
-        return new QueryRun(evaluator(), operands, scans, maxRows, betweenItsSteps, kept.length);
-    }
-
-    void stream(GroupBy grouping, StreamedGrouping how) {
-        streamed.put(grouping, how);
+    void stream(Folding step, StreamedScan how) {
+        streamed.put(step, how);
     }
 
     @Nullable
-    StreamedGrouping streamed(GroupBy grouping) {
-        return streamed.get(grouping);
+    StreamedScan streamed(Folding step) {
+        return streamed.get(step);
+    }
+
+    /** A run for the calling thread, in which a scan has only the rows that it is {@linkplain #feed fed}. */
+    QueryRun forBlocks(int scan, HeldSides sides, Runnable betweenItsSteps) {
+        var run = new QueryRun(evaluator(), operands, scans, maxRows, betweenItsSteps, 0);
+        run.blocks = new Blocks(scan, sides);
+        return run;
+    }
+
+    boolean takesBlocks() {
+        return blocks != null;
+    }
+
+    private Blocks blocks() {
+        return Objects.requireNonNull(blocks);
+    }
+
+    int streamedScan() {
+        return blocks().scan;
+    }
+
+    /** About how many rows all blocks have together. */
+    long streamedRows() {
+        return blocks().sides.streamedRows();
+    }
+
+    void feed(Batch block) {
+        blocks().current = block;
+        handled -= (long) STEPS_PER_BLOCK * (block.size() + ROWS_PER_STEP);
+    }
+
+    Batch block() {
+        return blocks().current;
+    }
+
+    /** The rows of an uncorrelated step that does not read the streamed scan. */
+    RowSet held(Operator step) {
+        SharedRows rows = blocks().held.get(step);
+        if (rows == null) {
+            rows = blocks().sides.rowsOf(step, this);
+            blocks().held.put(step, rows);
+        }
+        return rows.view(this);
+    }
+
+    /** What is made of all of some rows. If they are {@linkplain #held held}, that is done once for each key. */
+    <T> T derived(RowSet rows, Object key, BiFunction<RowSet, QueryRun, T> maker) {
+        SharedRows shared = rows.shared();
+        return shared == null ? maker.apply(rows, this) : shared.derived(key, this, maker);
+    }
+
+    /** How many rows will probe an index of these, if so many do so now. */
+    long lookups(RowSet indexed, int probing) {
+        return indexed.shared() == null ? probing : streamedRows();
+    }
+
+    /** @param indexed the rows of which the index was {@link #derived} */
+    Partners probe(JoinIndex index, RowSet indexed, List<Vector> keys) {
+        return (indexed.shared() == null ? index.prober() : blocks().probers.computeIfAbsent(index, JoinIndex::prober))
+                .apply(keys);
+    }
+
+    /** Says that so much of what has been charged outlasts the block. */
+    void noteKept(long bytes) {
+        blocks().keptBytes += bytes;
+    }
+
+    long keptBytes() {
+        return blocks().keptBytes + rememberedBytes();
+    }
+
+    /** Lets a run for blocks use this one, which meanwhile gives way as that does. */
+    <T> T onThreadOf(QueryRun other, Function<QueryRun, T> task) {
+        Runnable own = betweenSteps;
+        betweenSteps = other.betweenSteps;
+        try {
+            return task.apply(this);
+        } finally {
+            betweenSteps = own;
+        }
+    }
+
+    /** It waits or throws, if the statement should. */
+    Runnable betweenSteps() {
+        return betweenSteps;
     }
 
     /** @param whole whether all its rows will be read */
     Scan.Cursor open(int scan, boolean whole) {
-        if (scan == fedScan) {
-            return () -> fed.hasNext() ? fed.next() : null;
-        }
-        return whole && fedScan < 0
-                ? scans.apply(scan).readAll()
-                : scans.apply(scan).open().cursor(Integer.MAX_VALUE);
-    }
-
-    /** From now on a scan has just these rows, and the limits count anew. */
-    void feed(int scan, List<Batch> batches) {
-        fedScan = scan;
-        fed = batches.iterator();
-        kept[scan] = null;
-        scanned = 0;
-        handled = 0;
+        return whole ? scans.apply(scan).readAll() : scans.apply(scan).open().cursor(Integer.MAX_VALUE);
     }
 
     /** Ends the run if no step may have so many rows. */
@@ -105,11 +192,6 @@ final class QueryRun extends Evaluation {
     void examine(long rows) {
         handled += rows + ROWS_PER_STEP;
         admit(0);
-    }
-
-    /** Waits or throws, if the statement should. */
-    void giveWay() {
-        betweenSteps.run();
     }
 
     void notePartedTies() {

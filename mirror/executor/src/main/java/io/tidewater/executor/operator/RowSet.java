@@ -4,6 +4,8 @@ import io.tidewater.base.Work;
 import io.tidewater.dialect.plan.Slot;
 import io.tidewater.executor.key.Groups;
 import io.tidewater.executor.operator.ColumnGroup.Access;
+import io.tidewater.executor.vector.Arena;
+import io.tidewater.executor.vector.Codes;
 import io.tidewater.executor.vector.LongValues;
 import io.tidewater.executor.vector.Representation;
 import io.tidewater.executor.vector.Selections;
@@ -28,7 +30,14 @@ final class RowSet {
     /** The columns of each row's owner, if the step is correlated. */
     private final @Nullable ColumnGroup outer;
 
+    private final @Nullable SharedRows shared;
+
     private RowSet(int size, ColumnGroup[] groups, @Nullable ColumnGroup outer) {
+        this(size, groups, outer, null);
+    }
+
+    private RowSet(int size, ColumnGroup[] groups, @Nullable ColumnGroup outer, @Nullable SharedRows shared) {
+        this.shared = shared;
         this.size = size;
         this.groups = groups;
         this.outer = outer;
@@ -42,6 +51,10 @@ final class RowSet {
         return of(size, ColumnGroup.of(slots, size, vectors));
     }
 
+    static RowSet viewOf(SharedRows rows, ColumnGroup columns) {
+        return new RowSet(columns.sourceSize(), new ColumnGroup[] {columns}, null, rows);
+    }
+
     /** The rows for which a correlated step runs. */
     static RowSet ofOwners(int size, Slot[] slots, Vector[] vectors) {
         return new RowSet(size, EMPTY.groups, ColumnGroup.of(slots, size, vectors));
@@ -53,7 +66,7 @@ final class RowSet {
         for (RowSet part : parts) {
             size += part.size;
         }
-        return of(size, new ColumnGroup(slots, size, access, (rows, _) -> {
+        return of(size, new ColumnGroup(slots, size, access, (rows, _, _) -> {
             List<RowSet> chosen = rows == null ? parts : split(parts, rows);
             return index -> {
                 List<Vector> pieces = new ArrayList<>(chosen.size());
@@ -84,15 +97,41 @@ final class RowSet {
     }
 
     static Vector integers(int[] numbers) {
-        long[] values = new long[numbers.length];
-        for (int i = 0; i < values.length; i++) {
+        return integers(numbers, numbers.length);
+    }
+
+    private static Vector integers(int[] numbers, int count) {
+        long[] values = Arena.longs(count);
+        for (int i = 0; i < count; i++) {
             values[i] = numbers[i];
         }
-        return new LongValues(Representation.INTEGER, values.length, values, null);
+        return new LongValues(Representation.INTEGER, count, values, null);
+    }
+
+    /** The reverse. */
+    static int[] numbers(LongValues integers) {
+        int[] numbers = Arena.ints(integers.size());
+        for (int i = 0; i < numbers.length; i++) {
+            numbers[i] = (int) integers.values()[i];
+        }
+        return numbers;
     }
 
     int size() {
         return size;
+    }
+
+    /** The held rows that these are, unless they are others or only some of those. */
+    @Nullable
+    SharedRows shared() {
+        return shared;
+    }
+
+    /** Of its own columns. */
+    Slot[] slots() {
+        return Arrays.stream(groups)
+                .flatMap(group -> Arrays.stream(group.slots()))
+                .toArray(Slot[]::new);
     }
 
     boolean isEmpty() {
@@ -128,11 +167,29 @@ final class RowSet {
             return null;
         }
         for (ColumnGroup group : groups) {
-            if (group.sourceSize() <= size / 3 && group.isSoleSourceOf(slots)) {
-                return Groups.ofCodes(group.origins().clone(), group.sourceSize());
+            if (!group.isWhole() && group.isSoleSourceOf(slots)) {
+                return group.sourceSize() <= size / 3
+                        ? Groups.ofCodes(group.origins(), size, group.sourceSize())
+                        : Groups.ofStretches(group.origins(), size, size / 4);
             }
         }
         return null;
+    }
+
+    /** Which held row each row has these slots from. Null unless they all come from one such. */
+    @Nullable
+    Codes heldOriginsOf(List<Slot> slots) {
+        for (ColumnGroup group : groups) {
+            if (group.isSoleSourceOf(slots)) {
+                return group.heldOrigins();
+            }
+        }
+        return null;
+    }
+
+    /** As {@link #owners}, in an array that may be longer. */
+    int[] atLeastOwners() {
+        return outer == null ? Arena.atLeastZeroInts(size) : outer.origins();
     }
 
     boolean hasOwners() {
@@ -141,21 +198,21 @@ final class RowSet {
 
     /** For each row, its place among the outer rows. All rows of an uncorrelated step belong to the first. */
     int[] owners() {
-        return outer == null ? new int[size] : outer.origins();
+        return outer == null ? Arena.zeroInts(size) : Selections.first(outer.origins(), size);
     }
 
     /** The keys that tell the rows of different owners apart, for more to be added. */
     List<Vector> ownerKeys() {
         List<Vector> keys = new ArrayList<>();
         if (outer != null) {
-            keys.add(integers(outer.origins()));
+            keys.add(integers(outer.origins(), size));
         }
         return keys;
     }
 
     /** @param owners for each row, its place among the outer rows */
     RowSet ownedBy(RowSet outerRows, int[] owners) {
-        return new RowSet(size, groups, Objects.requireNonNull(outerRows.outer).take(owners, false));
+        return new RowSet(size, groups, Objects.requireNonNull(outerRows.outer).take(owners, owners.length, false));
     }
 
     RowSet withoutOwners() {
@@ -168,19 +225,22 @@ final class RowSet {
 
     /** These rows, in this order. */
     RowSet take(int[] rows) {
-        return take(rows, false);
+        return take(rows, rows.length, false);
     }
 
-    /** @param pads whether -1 stands for a row of nulls. That takes at least one row to choose from. */
-    RowSet take(int[] rows, boolean pads) {
-        if (rows.length == 0) {
+    /**
+     * The first so many of them.
+     *
+     * @param pads whether -1 stands for a row of nulls. That takes at least one row to choose from. */
+    RowSet take(int[] rows, int count, boolean pads) {
+        if (count == 0) {
             return EMPTY;
         }
         ColumnGroup[] taken = new ColumnGroup[groups.length];
         for (int i = 0; i < taken.length; i++) {
-            taken[i] = groups[i].take(rows, pads);
+            taken[i] = groups[i].take(rows, count, pads);
         }
-        return new RowSet(rows.length, taken, outer == null ? null : outer.take(rows, pads));
+        return new RowSet(count, taken, outer == null ? null : outer.take(rows, count, pads));
     }
 
     /** As {@link #take}, for distinct rows in ascending order. */
@@ -212,8 +272,8 @@ final class RowSet {
 
     /** Only these columns, under other slots. */
     RowSet renamed(Slot[] from, Slot[] to) {
-        return withoutColumns().with(new ColumnGroup(to, size, Access.ANY_ROWS, (rows, padded) -> {
-            RowSet chosen = rows == null ? this : take(rows, padded);
+        return withoutColumns().with(new ColumnGroup(to, size, Access.ANY_ROWS, (rows, count, padded) -> {
+            RowSet chosen = rows == null ? this : take(rows, count, padded);
             return index -> chosen.column(from[index]);
         }));
     }

@@ -5,55 +5,56 @@ import io.tidewater.dialect.divide.BatchwiseInput;
 import io.tidewater.dialect.plan.Plan;
 import io.tidewater.scan.Scan;
 import java.util.ArrayList;
-import java.util.Comparator;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.function.IntFunction;
 import java.util.function.Predicate;
 
-/** The scans that one run's groupings take batch by batch. Each is the largest under its grouping, and all else there is read whole. */
+/** The scans that one run takes block by block. Each is the largest under a grouping or a top-N, and all else there is held whole. */
 public final class Streams {
-    /** Each thread reads the other scans, and joins them again for each step, which therefore has this many times their rows. */
-    private static final int ROWS_PER_OTHER_ROW = 4;
+    /** A side that cannot be streamed may have up to this many times the rows, as children do. A larger one costs too much to index. */
+    private static final int LARGER_SIDE = 64;
 
-    record Grouping(Plan.Grouping step, GroupBy operator) {}
+    /** @param from the step's input */
+    record Site(Plan step, Plan from, Folding operator) {}
 
     /**
      * Scans are given by their indexes.
      *
-     * @param divisible those that it could take batch by batch
+     * @param divisible those that it could take block by block
      * @param all those that it reads
      */
-    record Candidate(GroupBy operator, List<Integer> divisible, List<Integer> all) {}
+    record Candidate(Folding operator, List<Integer> divisible, List<Integer> all) {}
 
-    private record Chosen(GroupBy operator, int scan, long otherRows) {}
+    private record Chosen(Candidate site, int scan) {}
 
     private final IntFunction<Scan> scans;
     private final List<Chosen> chosen = new ArrayList<>();
 
+    /** @param candidates each after those that it reads */
     Streams(List<Candidate> candidates, IntFunction<Scan> scans, Predicate<Scan> isWorthIt) {
         this.scans = scans;
-        Set<Integer> readWhole = new HashSet<>();
         for (Candidate candidate : candidates) {
-            long all = candidate.all.stream().mapToLong(this::rows).sum();
-            candidate.divisible.stream()
-                    .filter(scan -> !readWhole.contains(scan) && isWorthIt.test(scans.apply(scan)))
-                    .max(Comparator.comparingLong(this::rows))
-                    .filter(scan -> 2 * ROWS_PER_OTHER_ROW * (all - rows(scan)) <= rows(scan))
-                    .ifPresent(scan -> {
-                        chosen.add(new Chosen(candidate.operator, scan, all - rows(scan)));
-                        readWhole.addAll(candidate.all);
-                    });
+            int best = -1;
+            long mostHeld = 0;
+            for (int scan : candidate.all) {
+                mostHeld = Math.max(mostHeld, contains(scan) ? 0 : rows(scan));
+                if (candidate.divisible.contains(scan)
+                        && (best < 0 || rows(scan) > rows(best))
+                        && isWorthIt.test(scans.apply(scan))) {
+                    best = scan;
+                }
+            }
+            if (best >= 0 && mostHeld / LARGER_SIDE <= rows(best)) {
+                chosen.add(new Chosen(candidate, best));
+            }
         }
     }
 
-    static List<Candidate> candidates(Plan.Select query, List<ScanPlan> scans, List<Grouping> groupings) {
-        return groupings.stream()
-                .filter(grouping -> grouping.operator.canAccumulate())
-                .flatMap(grouping -> BatchwiseInput.of(query, grouping.step).stream()
+    static List<Candidate> candidates(Plan.Select query, List<ScanPlan> scans, List<Site> sites) {
+        return sites.stream()
+                .flatMap(site -> BatchwiseInput.of(query, site.step, site.from).stream()
                         .map(input -> new Candidate(
-                                grouping.operator, indexes(input.divisible(), scans), indexes(input.all(), scans))))
+                                site.operator, indexes(input.divisible(), scans), indexes(input.all(), scans))))
                 .toList();
     }
 
@@ -73,7 +74,17 @@ public final class Streams {
     }
 
     public boolean contains(int scan) {
-        return chosen.stream().anyMatch(each -> each.scan == scan);
+        for (Chosen each : chosen) {
+            if (each.scan == scan) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Whether a scan is streamed, or held as a side of one that is. */
+    public boolean covers(int scan) {
+        return chosen.stream().anyMatch(each -> each.site.all.contains(scan));
     }
 
     IntFunction<Scan> scans() {
@@ -83,13 +94,8 @@ public final class Streams {
     void arrange(QueryRun run, Helpers helpers) {
         for (Chosen each : chosen) {
             run.stream(
-                    each.operator,
-                    new StreamedGrouping(
-                            each.operator,
-                            each.scan,
-                            scans.apply(each.scan),
-                            ROWS_PER_OTHER_ROW * each.otherRows,
-                            helpers));
+                    each.site.operator,
+                    new StreamedScan(each.site.operator, each.scan, scans.apply(each.scan), helpers));
         }
     }
 }

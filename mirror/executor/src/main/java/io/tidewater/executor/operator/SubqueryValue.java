@@ -5,8 +5,10 @@ import io.tidewater.dialect.plan.Expr;
 import io.tidewater.dialect.plan.Slot;
 import io.tidewater.dialect.type.SqlType;
 import io.tidewater.executor.expression.NotCompilable;
+import io.tidewater.executor.key.JoinIndex;
 import io.tidewater.executor.key.Partners;
 import io.tidewater.executor.operator.Correlated.Owned;
+import io.tidewater.executor.vector.Arena;
 import io.tidewater.executor.vector.LongValues;
 import io.tidewater.executor.vector.Representation;
 import io.tidewater.executor.vector.Vector;
@@ -15,6 +17,7 @@ import io.tidewater.pgsql.SqlState;
 import io.tidewater.table.vector.Bits;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** A subquery in an expression, computed for the rows that come to it. */
 final class SubqueryValue implements Operand {
@@ -56,7 +59,7 @@ final class SubqueryValue implements Operand {
     }
 
     private Vector scalar(Owned found) {
-        int[] only = new int[found.owners()];
+        int[] only = Arena.ints(found.owners());
         Arrays.fill(only, -1);
         int[] owners = found.rows().owners();
         for (int row = 0; row < owners.length; row++) {
@@ -71,75 +74,90 @@ final class SubqueryValue implements Operand {
     }
 
     private static Vector exists(Owned found) {
-        long[] truths = new long[found.owners()];
+        long[] truths = Arena.zeroLongs(found.owners());
         for (int owner : found.rows().owners()) {
             truths[owner] = 1;
         }
-        return new LongValues(Representation.BOOLEAN, truths.length, truths, null).take(found.ownerOfRows());
+        return new LongValues(Representation.BOOLEAN, found.owners(), truths, null).take(found.ownerOfRows());
     }
 
     private Vector any(Vector operands, Owned found, QueryRun run) {
-        run.handle(found.rows().size());
-        Vector values = found.rows().column(value);
-        int[] owners = found.rows().owners();
-        long[] truths = comparison == Comparison.EQUAL
-                ? findEqual(operands, values, found)
-                : compareWithExtremes(operands, values, owners, found);
-        boolean[] hasRows = new boolean[found.owners()];
-        boolean[] hasNull = new boolean[found.owners()];
-        long[] unknown = null;
-        if (operands.nulls() != null || values.nulls() != null) {
-            for (int row = 0; row < owners.length; row++) {
-                hasRows[owners[row]] = true;
-                hasNull[owners[row]] |= values.isNull(row);
+        long lookups = run.lookups(found.rows(), operands.size());
+        Candidates all =
+                run.derived(found.rows(), this, (rows, own) -> new Candidates(rows, found.owners(), lookups, own));
+        int size = operands.size();
+        int[] ownerOfRows = found.ownerOfRows();
+        long[] truths = Arena.longs(size);
+        if (all.index != null) {
+            Partners partners = run.probe(
+                    all.index,
+                    found.rows(),
+                    found.rows().hasOwners() ? List.of(RowSet.integers(ownerOfRows), operands) : List.of(operands));
+            partners.dropNulls(operands);
+            for (int row = 0; row < size; row++) {
+                truths[row] = Math.min(partners.count(row), 1);
             }
-            for (int row = 0; row < truths.length; row++) {
-                int owner = found.ownerOfRows()[row];
-                if (truths[row] == 0 && (hasNull[owner] || (hasRows[owner] && operands.isNull(row)))) {
-                    unknown = unknown == null ? Bits.allocate(truths.length) : unknown;
-                    Bits.set(unknown, row);
+        } else {
+            for (int row = 0; row < size; row++) {
+                truths[row] = all.holdsForExtreme(operands, row, ownerOfRows[row]) ? 1 : 0;
+            }
+        }
+        long[] unknown = null;
+        for (int row = 0; (operands.nulls() != null || all.values.nulls() != null) && row < size; row++) {
+            int owner = ownerOfRows[row];
+            if (truths[row] == 0 && (all.hasNull[owner] || (all.hasRows[owner] && operands.isNull(row)))) {
+                unknown = unknown == null ? Bits.allocate(size) : unknown;
+                Bits.set(unknown, row);
+            }
+        }
+        return new LongValues(Representation.BOOLEAN, size, truths, unknown);
+    }
+
+    /** The values that ANY compares with, for each owner. */
+    private final class Candidates {
+        final Vector values;
+        final boolean[] hasRows;
+        final boolean[] hasNull;
+
+        /** For an equality. */
+        final @Nullable JoinIndex index;
+
+        /** Any other comparison holds for some value only if it does for the least or the greatest. */
+        private final int[] least;
+
+        private final int[] greatest;
+
+        Candidates(RowSet rows, int ownerCount, long lookups, QueryRun run) {
+            run.handle(rows.size());
+            values = rows.column(value);
+            List<Vector> keys = rows.ownerKeys();
+            keys.add(values);
+            index = comparison == Comparison.EQUAL ? Pairing.index(keys, lookups, run) : null;
+            hasRows = new boolean[ownerCount];
+            hasNull = new boolean[ownerCount];
+            least = new int[ownerCount];
+            Arrays.fill(least, -1);
+            greatest = least.clone();
+            int[] owners = rows.owners();
+            for (int row = 0; row < owners.length; row++) {
+                int owner = owners[row];
+                hasRows[owner] = true;
+                hasNull[owner] |= values.isNull(row);
+                if (index == null && !values.isNull(row)) {
+                    least[owner] =
+                            least[owner] < 0 || values.compare(row, values, least[owner]) < 0 ? row : least[owner];
+                    greatest[owner] = greatest[owner] < 0 || values.compare(row, values, greatest[owner]) > 0
+                            ? row
+                            : greatest[owner];
                 }
             }
         }
-        return new LongValues(Representation.BOOLEAN, truths.length, truths, unknown);
-    }
 
-    private static long[] findEqual(Vector operands, Vector values, Owned found) {
-        List<Vector> keys = found.rows().ownerKeys();
-        List<Vector> probing =
-                keys.isEmpty() ? List.of(operands) : List.of(RowSet.integers(found.ownerOfRows()), operands);
-        keys.add(values);
-        Partners partners = Partners.withSameKeys(probing, keys);
-        partners.dropNulls(operands);
-        long[] truths = new long[operands.size()];
-        for (int row = 0; row < truths.length; row++) {
-            truths[row] = Math.min(partners.count(row), 1);
-        }
-        return truths;
-    }
-
-    /** Any other comparison holds for some value only if it does for the least or the greatest. */
-    private long[] compareWithExtremes(Vector operands, Vector values, int[] owners, Owned found) {
-        int[] least = new int[found.owners()];
-        Arrays.fill(least, -1);
-        int[] greatest = least.clone();
-        for (int row = 0; row < owners.length; row++) {
-            int owner = owners[row];
-            if (!values.isNull(row)) {
-                least[owner] = least[owner] < 0 || values.compare(row, values, least[owner]) < 0 ? row : least[owner];
-                greatest[owner] =
-                        greatest[owner] < 0 || values.compare(row, values, greatest[owner]) > 0 ? row : greatest[owner];
-            }
-        }
-        long[] truths = new long[operands.size()];
-        for (int row = 0; row < truths.length; row++) {
-            int owner = found.ownerOfRows()[row];
-            boolean holds = least[owner] >= 0
+        boolean holdsForExtreme(Vector operands, int row, int owner) {
+            return least[owner] >= 0
                     && !operands.isNull(row)
                     && (comparison.holds(operands.compare(row, values, least[owner]))
                             || comparison.holds(operands.compare(row, values, greatest[owner])));
-            truths[row] = holds ? 1 : 0;
         }
-        return truths;
     }
 }

@@ -36,6 +36,9 @@ final class TableRead implements Operator {
 
     @Override
     public RowSet run(QueryRun run, RowSet outer, @Nullable Prefix prefix) {
+        if (run.takesBlocks()) {
+            return run.streamedScan() == scan ? rowsOfBlock(run.block()) : run.held(this);
+        }
         long wanted = prefix == null ? Long.MAX_VALUE : Math.max(prefix.rows(), LEAST_PREFIX);
         Progress read = readUpTo(wanted, run);
         RowSet rows = read.batches.size() == 1
@@ -66,6 +69,14 @@ final class TableRead implements Operator {
             }
         }
         return read;
+    }
+
+    private RowSet rowsOfBlock(Batch block) {
+        Vector[] vectors = new Vector[slots.length];
+        for (int i = 0; i < vectors.length; i++) {
+            vectors[i] = StoredColumns.readTransient(block.columns().get(columns[i]), block.size(), slots[i].type());
+        }
+        return RowSet.of(block.size(), slots, vectors);
     }
 
     private RowSet rowsOf(Batch batch) {

@@ -32,12 +32,12 @@ public final class BoxedValues extends Vector {
     }
 
     @Override
-    BoxedValues take(int[] rows, long @Nullable [] newNulls) {
-        @Nullable Object[] taken = new Object[rows.length];
-        for (int i = 0; i < rows.length; i++) {
+    BoxedValues take(int[] rows, int count, long @Nullable [] newNulls) {
+        @Nullable Object[] taken = new Object[count];
+        for (int i = 0; i < count; i++) {
             taken[i] = values[rows[i]];
         }
-        return new BoxedValues(representation, rows.length, taken, newNulls);
+        return new BoxedValues(representation, count, taken, newNulls);
     }
 
     @Override

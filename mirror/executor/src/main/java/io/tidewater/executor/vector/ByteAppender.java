@@ -22,18 +22,22 @@ public final class ByteAppender extends Appender {
     }
 
     public void write(byte[] source, int from, int to) {
-        int length = to - from;
+        reserveBytes(to - from);
+        System.arraycopy(source, from, data, written, to - from);
+        written += to - from;
+    }
+
+    /** Makes room for so many more. */
+    void reserveBytes(long length) {
         if (length > data.length - written) {
             if (length > MAX_BYTES - written) {
                 throw new PgException(SqlState.PROGRAM_LIMIT_EXCEEDED, "a column of intermediate rows exceeds 1 GB");
             }
-            int capacity = Math.min(MAX_BYTES, grown(data.length, written + length));
+            int capacity = Math.min(MAX_BYTES, grown(data.length, written + (int) length));
             // Copies of a shared text can outgrow the heap before whoever keeps them comes to charge.
             Work.runBriefly(() -> Work.charge(capacity));
             data = Arrays.copyOf(data, capacity);
         }
-        System.arraycopy(source, from, data, written, length);
-        written += length;
     }
 
     public void endValue() {
@@ -41,6 +45,11 @@ public final class ByteAppender extends Appender {
             offsets = Arrays.copyOf(offsets, grown(offsets.length, size + 2));
         }
         offsets[++size] = written;
+    }
+
+    /** Whether a row that has been added has these bytes. */
+    public boolean holds(int row, byte[] other, int from, int to) {
+        return Arrays.equals(data, offsets[row], offsets[row + 1], other, from, to);
     }
 
     @Override

@@ -11,6 +11,7 @@ import io.tidewater.table.vector.Bits;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +30,9 @@ public final class ByteValues extends Vector {
     private final int entryCount;
     private final int @Nullable [] codes;
 
+    /** Whether the arrays of its entries will hold those of a later block too. */
+    private final boolean overwritten;
+
     public ByteValues(
             Representation representation,
             int size,
@@ -37,7 +41,20 @@ public final class ByteValues extends Vector {
             int entryCount,
             int @Nullable [] codes,
             long @Nullable [] nulls) {
+        this(representation, size, data, offsets, entryCount, codes, nulls, false);
+    }
+
+    ByteValues(
+            Representation representation,
+            int size,
+            byte[] data,
+            int[] offsets,
+            int entryCount,
+            int @Nullable [] codes,
+            long @Nullable [] nulls,
+            boolean overwritten) {
         super(representation, size, nulls);
+        this.overwritten = overwritten;
         this.data = data;
         this.offsets = offsets;
         this.entryCount = entryCount;
@@ -60,6 +77,11 @@ public final class ByteValues extends Vector {
         return codes;
     }
 
+    /** Null unless it has codes, each of which means the same in every vector that has the same array of {@link #offsets}. */
+    public @Nullable Codes dictionaryCodes() {
+        return codes == null || overwritten ? null : new Codes(offsets, entryCount, codes, nulls, size);
+    }
+
     /** Whether work is saved by doing it for each entry rather than for each row. */
     public boolean hasFewEntries() {
         return codes != null && entryCount <= size / 2;
@@ -67,7 +89,7 @@ public final class ByteValues extends Vector {
 
     /** A row for each entry. */
     public ByteValues entries() {
-        return new ByteValues(representation, entryCount, data, offsets, entryCount, null, null);
+        return new ByteValues(representation, entryCount, data, offsets, entryCount, null, null, overwritten);
     }
 
     /** The rows that hold one of these entries. Null rows may be among them. */
@@ -76,7 +98,7 @@ public final class ByteValues extends Vector {
         for (int entry : entries) {
             wanted[entry] = 1;
         }
-        int[] rows = new int[entries.length == 0 ? 0 : size];
+        int[] rows = Arena.ints(entries.length == 0 ? 0 : size);
         int count = 0;
         for (int row = 0; row < rows.length; row++) {
             rows[count] = row;
@@ -87,7 +109,15 @@ public final class ByteValues extends Vector {
 
     /** It keeps each dictionary that is smaller than its rows, and so never needs more bytes than the parts have. */
     static ByteValues join(List<Vector> parts, int size) {
+        var first = (ByteValues) parts.getFirst();
+        if (parts.stream().allMatch(part -> first.sharesDictionaryWith((ByteValues) part))) {
+            return joinCodes(parts, size);
+        }
         var entries = new ByteAppender(parts.getFirst().representation, 0);
+        entries.reserveBytes(parts.stream()
+                .map(ByteValues.class::cast)
+                .mapToLong(part -> part.codes == null ? part.offsets[part.entryCount] - part.offsets[0] : 0)
+                .sum());
         int[] codes = new int[size];
         long[] nulls = Bits.allocate(size);
         boolean coded = false;
@@ -113,6 +143,33 @@ public final class ByteValues extends Vector {
                 all.offsets,
                 all.size,
                 coded ? codes : null,
+                Bits.count(nulls) == 0 ? null : nulls);
+    }
+
+    @SuppressWarnings("ReferenceEquality") // A dictionary is known by its array.
+    private boolean sharesDictionaryWith(ByteValues other) {
+        return other.dictionaryCodes() != null && offsets == other.offsets && entryCount == other.entryCount;
+    }
+
+    private static ByteValues joinCodes(List<Vector> parts, int size) {
+        int[] codes = Arena.ints(size);
+        long[] nulls = Bits.allocate(size);
+        int at = 0;
+        for (Vector part : parts) {
+            System.arraycopy(Objects.requireNonNull(((ByteValues) part).codes), 0, codes, at, part.size);
+            for (int row : Selections.whereNull(part, part.size)) {
+                Bits.set(nulls, at + row);
+            }
+            at += part.size;
+        }
+        var first = (ByteValues) parts.getFirst();
+        return new ByteValues(
+                first.representation,
+                size,
+                first.data,
+                first.offsets,
+                first.entryCount,
+                codes,
                 Bits.count(nulls) == 0 ? null : nulls);
     }
 
@@ -166,14 +223,14 @@ public final class ByteValues extends Vector {
                         data,
                         new int[] {start(row), end(row)},
                         1,
-                        new int[times],
+                        Arena.atLeastZeroInts(times),
                         isNull(row) ? Bits.allSet(times) : null);
     }
 
     @Override
-    ByteValues take(int[] rows, long @Nullable [] newNulls) {
-        int[] entries = codes == null ? rows : Selections.compose(codes, rows);
-        return new ByteValues(representation, rows.length, data, offsets, entryCount, entries, newNulls);
+    ByteValues take(int[] rows, int count, long @Nullable [] newNulls) {
+        int[] entries = codes == null ? rows : Selections.compose(codes, rows, count);
+        return new ByteValues(representation, count, data, offsets, entryCount, entries, newNulls, overwritten);
     }
 
     @Override

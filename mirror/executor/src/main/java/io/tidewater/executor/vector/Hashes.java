@@ -10,7 +10,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The steps of {@link Vector#hashInto}. All bits of a hash are usable. */
-final class Hashes {
+public final class Hashes {
     static final long OF_NULL = 0x5bd1e9955bd1e995L;
 
     private static final long MULTIPLIER = 0x9e3779b97f4a7c15L;
@@ -18,13 +18,13 @@ final class Hashes {
 
     private Hashes() {}
 
-    static long mix(long hash, long value) {
+    public static long mix(long hash, long value) {
         long mixed = (hash + value) * MULTIPLIER;
         mixed = (mixed ^ (mixed >>> 32)) * MULTIPLIER;
         return mixed ^ (mixed >>> 29);
     }
 
-    static long ofBytes(byte[] data, int from, int to) {
+    public static long ofBytes(byte[] data, int from, int to) {
         long hash = (long) to - from;
         int at = from;
         for (; at + Long.BYTES <= to; at += Long.BYTES) {

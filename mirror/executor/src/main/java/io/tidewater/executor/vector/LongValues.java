@@ -1,5 +1,6 @@
 package io.tidewater.executor.vector;
 
+import com.google.common.math.LongMath;
 import io.tidewater.dialect.value.Footprint;
 import io.tidewater.dialect.value.Timestamps;
 import io.tidewater.dialect.value.ValueOrder;
@@ -71,6 +72,15 @@ public final class LongValues extends Vector {
         return shownScales == null ? scale : shownScales[row];
     }
 
+    /** No less than that of any of its longs, and at most twice the greatest. It is too small only for the least long. */
+    public long magnitude() {
+        long bits = 0;
+        for (int row = 0; row < size; row++) {
+            bits |= values[row] ^ (values[row] >> (Long.SIZE - 1));
+        }
+        return LongMath.saturatedAdd(bits, 1);
+    }
+
     /** A long that is ordered and equal, within this vector, as the row's value is. */
     public long rank(int row) {
         return representation == Representation.FLOAT ? ValueOrder.rank(getDouble(row)) : values[row];
@@ -96,7 +106,7 @@ public final class LongValues extends Vector {
         if (size == 1 && times == 1) {
             return this;
         }
-        long[] repeated = new long[times];
+        long[] repeated = Arena.longs(times);
         if (isNull(row)) {
             return new LongValues(representation, times, repeated, Bits.allSet(times));
         }
@@ -104,32 +114,33 @@ public final class LongValues extends Vector {
         if (shown > scale) {
             byte[] allShown = new byte[times];
             Arrays.fill(allShown, (byte) shown);
-            Arrays.fill(repeated, values[row]);
+            Arrays.fill(repeated, 0, times, values[row]);
             return decimals(times, repeated, null, scale, allShown);
         }
-        Arrays.fill(repeated, shown == scale ? values[row] : values[row] / Unscaled.powerOfTen(scale - shown));
+        Arrays.fill(
+                repeated, 0, times, shown == scale ? values[row] : values[row] / Unscaled.powerOfTen(scale - shown));
         return new LongValues(representation, times, repeated, null, shown, null);
     }
 
-    static long[] gather(long[] values, int[] rows) {
-        long[] taken = new long[rows.length];
-        for (int i = 0; i < rows.length; i++) {
+    static long[] gather(long[] values, int[] rows, int count) {
+        long[] taken = Arena.longs(count);
+        for (int i = 0; i < count; i++) {
             taken[i] = values[rows[i]];
         }
         return taken;
     }
 
     @Override
-    LongValues take(int[] rows, long @Nullable [] newNulls) {
-        long[] taken = gather(values, rows);
+    LongValues take(int[] rows, int count, long @Nullable [] newNulls) {
+        long[] taken = gather(values, rows, count);
         byte[] shown = null;
         if (shownScales != null) {
-            shown = new byte[rows.length];
-            for (int i = 0; i < rows.length; i++) {
+            shown = new byte[count];
+            for (int i = 0; i < count; i++) {
                 shown[i] = shownScales[rows[i]];
             }
         }
-        return new LongValues(representation, rows.length, taken, newNulls, scale, shown);
+        return new LongValues(representation, count, taken, newNulls, scale, shown);
     }
 
     @Override

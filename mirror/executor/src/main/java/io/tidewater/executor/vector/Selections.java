@@ -1,7 +1,6 @@
 package io.tidewater.executor.vector;
 
 import io.tidewater.table.vector.Bits;
-import java.util.Arrays;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -16,7 +15,7 @@ public final class Selections {
     }
 
     public static int[] range(int from, int to) {
-        int[] rows = new int[to - from];
+        int[] rows = Arena.ints(to - from);
         for (int i = 0; i < rows.length; i++) {
             rows[i] = from + i;
         }
@@ -25,8 +24,17 @@ public final class Selections {
 
     /** The elements of {@code first} at the places that {@code then} lists. */
     public static int[] compose(int[] first, int[] then) {
-        int[] rows = new int[then.length];
+        int[] rows = Arena.ints(then.length);
         for (int i = 0; i < rows.length; i++) {
+            rows[i] = first[then[i]];
+        }
+        return rows;
+    }
+
+    /** The same for the first so many places, in an array that may be longer. */
+    public static int[] compose(int[] first, int[] then, int count) {
+        int[] rows = Arena.atLeastInts(count);
+        for (int i = 0; i < count; i++) {
             rows[i] = first[then[i]];
         }
         return rows;
@@ -34,7 +42,12 @@ public final class Selections {
 
     /** The first so many, without a copy if those are all. */
     public static int[] first(int[] rows, int count) {
-        return count == rows.length ? rows : Arrays.copyOf(rows, count);
+        if (count == rows.length) {
+            return rows;
+        }
+        int[] copy = Arena.ints(count);
+        System.arraycopy(rows, 0, copy, 0, count);
+        return copy;
     }
 
     public static int[] none() {
@@ -46,11 +59,11 @@ public final class Selections {
         if (rows.length == size) {
             return NONE;
         }
-        byte[] taken = new byte[size];
+        int[] taken = Arena.atLeastZeroInts(size);
         for (int row : rows) {
             taken[row] = 1;
         }
-        int[] others = new int[size - rows.length];
+        int[] others = Arena.ints(size - rows.length);
         for (int row = 0, count = 0; count < others.length; row++) {
             others[count] = row;
             count += 1 - taken[row];
@@ -63,7 +76,7 @@ public final class Selections {
         if (bits == null) {
             return rows;
         }
-        int[] kept = new int[rows.length];
+        int[] kept = Arena.atLeastInts(rows.length);
         int count = 0;
         for (int row : rows) {
             kept[count] = row;
@@ -87,7 +100,7 @@ public final class Selections {
         if (booleans.size == 1) {
             return booleans.isNull(0) || values[0] == unwanted ? NONE : all(size);
         }
-        int[] rows = new int[size];
+        int[] rows = Arena.atLeastInts(size);
         int count = 0;
         for (int row = 0; row < size; row++) {
             rows[count] = row;
@@ -97,11 +110,22 @@ public final class Selections {
     }
 
     public static int[] where(IntPredicate test, int size) {
-        int[] rows = new int[size];
+        int[] rows = Arena.atLeastInts(size);
         int count = 0;
         for (int row = 0; row < size; row++) {
             rows[count] = row;
             count += test.test(row) ? 1 : 0;
+        }
+        return first(rows, count);
+    }
+
+    /** The rows whose small number is no greater than a limit. */
+    public static int[] whereAtMost(int[] numbers, int limit) {
+        int[] rows = Arena.atLeastInts(numbers.length);
+        int count = 0;
+        for (int row = 0; row < numbers.length; row++) {
+            rows[count] = row;
+            count += (numbers[row] - limit - 1) >>> 31;
         }
         return first(rows, count);
     }
@@ -112,7 +136,7 @@ public final class Selections {
         if (nulls == null || values.size == 1) {
             return values.isNull(0) ? all(size) : NONE;
         }
-        int[] rows = new int[Bits.count(nulls)];
+        int[] rows = Arena.ints(Bits.count(nulls));
         int count = 0;
         for (int row = Bits.nextSet(nulls, 0, size); row < size; row = Bits.nextSet(nulls, row + 1, size)) {
             rows[count++] = row;
@@ -122,7 +146,7 @@ public final class Selections {
 
     /** Booleans that are true in these rows and false in the others, unless they are null. */
     public static LongValues truths(int[] rows, int size, long @Nullable [] nulls) {
-        long[] values = new long[size];
+        long[] values = Arena.zeroLongs(size);
         for (int row : rows) {
             values[row] = 1;
         }

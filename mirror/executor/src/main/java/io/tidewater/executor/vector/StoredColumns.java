@@ -22,6 +22,15 @@ public final class StoredColumns {
 
     /** Of its first rows. */
     public static Vector read(ColumnVector column, int size, SqlType type) {
+        return read(column, size, type, false);
+    }
+
+    /** The same from a scan's transient cursor, which overwrites all but its dictionaries. */
+    public static Vector readTransient(ColumnVector column, int size, SqlType type) {
+        return read(column, size, type, true);
+    }
+
+    private static Vector read(ColumnVector column, int size, SqlType type, boolean isTransient) {
         var representation = Representation.of(type);
         return switch (column) {
             case LongVector longs ->
@@ -34,9 +43,10 @@ public final class StoredColumns {
                         size,
                         bytes.data(),
                         bytes.offsets(),
-                        bytes.entryCount(),
+                        bytes.codes() == null ? size : bytes.entryCount(),
                         bytes.codes(),
-                        bytes.nulls());
+                        bytes.nulls(),
+                        isTransient && bytes.codes() == null);
         };
     }
 

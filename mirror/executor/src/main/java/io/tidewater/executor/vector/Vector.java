@@ -82,27 +82,34 @@ public abstract sealed class Vector permits LongValues, WideDecimals, ByteValues
 
     /** These rows, in this order. The result may keep the array. */
     public final Vector take(int[] rows) {
-        return take(rows, Bits.take(nulls, rows));
+        return take(rows, rows.length);
     }
 
-    abstract Vector take(int[] rows, long @Nullable [] newNulls);
+    /** The first so many of them. */
+    public final Vector take(int[] rows, int count) {
+        return take(rows, count, Bits.take(nulls, rows, count));
+    }
+
+    abstract Vector take(int[] rows, int count, long @Nullable [] newNulls);
 
     /** As {@link #take}, with null for each negative row. */
     public final Vector takeOrNull(int[] rows) {
+        return takeOrNull(rows, rows.length);
+    }
+
+    public final Vector takeOrNull(int[] rows, int count) {
         if (size == 0) {
             var appender = Appender.of(representation, 1);
             appender.add(null);
-            return appender.vector().repeat(0, rows.length);
+            return appender.vector().repeat(0, count);
         }
-        int[] present = new int[rows.length];
-        long[] absent = Bits.allocate(rows.length);
-        for (int i = 0; i < rows.length; i++) {
+        int[] present = Arena.atLeastInts(count);
+        long[] absent = Bits.allocate(count);
+        for (int i = 0; i < count; i++) {
             present[i] = Math.max(rows[i], 0);
-            if (rows[i] < 0 || isNull(rows[i])) {
-                Bits.set(absent, i);
-            }
+            absent[i >>> 6] |= (isNull(present[i]) ? 1L : rows[i] >>> 31) << i;
         }
-        return take(present, Bits.count(absent) == 0 ? null : absent);
+        return take(present, count, Bits.count(absent) == 0 ? null : absent);
     }
 
     /** Mixes each row's value into its hash. Equal values mix alike, whichever vectors hold them. */

@@ -120,19 +120,19 @@ public final class WideDecimals extends Vector {
 
     @Override
     public Vector repeat(int row, int times) {
-        int[] rows = new int[times];
+        int[] rows = Arena.ints(times);
         Arrays.fill(rows, row);
         return take(rows);
     }
 
     @Override
-    WideDecimals take(int[] rows, long @Nullable [] newNulls) {
+    WideDecimals take(int[] rows, int count, long @Nullable [] newNulls) {
         return new WideDecimals(
-                rows.length,
-                highs == null ? null : LongValues.gather(highs, rows),
-                LongValues.gather(lows, rows),
-                Selections.compose(scales, rows),
-                boxed == null ? null : boxed.take(rows, null),
+                count,
+                highs == null ? null : LongValues.gather(highs, rows, count),
+                LongValues.gather(lows, rows, count),
+                Selections.compose(scales, rows, count),
+                boxed == null ? null : boxed.take(rows, count, null),
                 newNulls);
     }
 

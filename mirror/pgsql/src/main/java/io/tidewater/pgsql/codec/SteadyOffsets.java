@@ -32,6 +32,16 @@ final class SteadyOffsets {
         return stretch < 0 || stretch >= STRETCHES ? UNSTEADY : table[(int) stretch];
     }
 
+    /** Whether all stretches between two that are steady are so too. */
+    static boolean isSteady(long fromSeconds, long toSeconds, int[] table) {
+        for (long at = fromSeconds; table.length > 1 && at < toSeconds; at += 1 << STRETCH_BITS) {
+            if (near(at, table) == UNSTEADY) {
+                return false;
+            }
+        }
+        return true;
+    }
+
     static int[] of(ZoneId zone) {
         int[] known = zone instanceof ZoneOffset fixed ? new int[] {fixed.getTotalSeconds()} : TABLES.get(zone);
         return known != null ? known : TABLES.computeIfAbsent(zone, SteadyOffsets::tabulate);

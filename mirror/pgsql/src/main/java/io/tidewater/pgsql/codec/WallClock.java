@@ -29,6 +29,16 @@ public final class WallClock {
                 : local - offset * DateTimes.MICROS_PER_SECOND;
     }
 
+    /** Whether it is known that the offset does not change between two instants, nor within most of a day of them. */
+    public boolean isSteady(long from, long to) {
+        return steadyOffset(from) != SteadyOffsets.UNSTEADY
+                && steadyOffset(to) != SteadyOffsets.UNSTEADY
+                && SteadyOffsets.isSteady(
+                        Math.floorDiv(from, DateTimes.MICROS_PER_SECOND),
+                        Math.floorDiv(to, DateTimes.MICROS_PER_SECOND),
+                        offsets);
+    }
+
     private int steadyOffset(long micros) {
         return micros > -SAFE_MICROS && micros < SAFE_MICROS
                 ? SteadyOffsets.near(Math.floorDiv(micros, DateTimes.MICROS_PER_SECOND), offsets)

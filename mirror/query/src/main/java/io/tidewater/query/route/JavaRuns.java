@@ -11,16 +11,16 @@ import io.tidewater.engine.admission.RunningQuery;
 import io.tidewater.engine.result.HeldRows;
 import io.tidewater.engine.result.JavaAnswer;
 import io.tidewater.executor.operator.CompiledQuery;
-import io.tidewater.executor.operator.Streams;
 import io.tidewater.executor.operator.TooLarge;
 import io.tidewater.pgsql.settings.SettingDefinition;
 import io.tidewater.query.plan.BoundQuery;
 import io.tidewater.query.plan.RunSizes.Size;
+import io.tidewater.query.route.StreamChoice.Choice;
 import io.tidewater.scan.Scan;
 import java.time.Duration;
 import java.util.Optional;
-import java.util.function.Predicate;
-import java.util.function.Supplier;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Runs queries in Java, on their sessions' threads, and notes how large they prove. */
@@ -30,7 +30,7 @@ public final class JavaRuns {
     /** A run over so many rows takes under a millisecond. */
     private static final long SMALL_ROWS = 20_000;
     /** Up to so many rows, one thread here is done before DuckDB has got all of its own going. */
-    static final long LONE_ROWS = 300_000;
+    private static final long LONE_ROWS = 300_000;
 
     /** As in DuckDB's quick lane. A larger result is better streamed. */
     private static final long MAX_RESULT_BYTES = 2 << 20;
@@ -38,12 +38,12 @@ public final class JavaRuns {
     private static final long LATE_NANOS = Duration.ofMillis(10).toNanos();
 
     private final QueryEngine engine;
-    private final LoneStreams loneStreams;
+    private final StreamChoice streams;
     private final Counter answered;
     private final Counter handedOver;
 
-    JavaRuns(NodeContext context, QueryEngine engine, LoneStreams loneStreams) {
-        this.loneStreams = loneStreams;
+    JavaRuns(NodeContext context, QueryEngine engine, StreamChoice streams) {
+        this.streams = streams;
         this.engine = engine;
         answered = context.metrics().counter("java_answers");
         handedOver = context.metrics().counter("java_handovers");
@@ -68,73 +68,70 @@ public final class JavaRuns {
 
     /** By the estimates of its scans, which it plans. */
     Size expectedSize(CompiledQuery compiled, BoundQuery query) {
-        Size whole = gainsFromThreads(query) ? Size.LARGE : sizeOf(expectedRows(query), maxRows(query));
-        return whole == Size.LARGE
-                        && loneStreams.of(compiled, query, maxRows(query)).isPresent()
-                ? Size.MIDDLING
-                : whole;
+        Choice choice = streams.of(compiled, query, maxRows(query));
+        return gainsFromThreads(query, choice) ? Size.LARGE : sizeOf(query, choice);
     }
 
     /** Whether DuckDB would end it sooner, since the node is idle. */
-    static boolean gainsFromThreads(BoundQuery query) {
-        return QueryEngine.gainsFromFreeThreads(query.scans(), query.running()) && expectedRows(query) > LONE_ROWS;
+    private static boolean gainsFromThreads(BoundQuery query, @Nullable Choice choice) {
+        return (choice == null ? expectedRows(query) : choice.serialRows()) > LONE_ROWS
+                && QueryEngine.gainsFromFreeThreads(query.scans(), query.running());
     }
 
-    private static Size sizeOf(long rows, long maxRows) {
-        return rows > maxRows ? Size.LARGE : rows > SMALL_ROWS ? Size.MIDDLING : Size.SMALL;
+    private static Size sizeOf(BoundQuery query, @Nullable Choice choice) {
+        long rows = expectedRows(query);
+        if (rows > maxRows(query)) {
+            return choice != null && choice.isAllowed() ? Size.MIDDLING : Size.LARGE;
+        }
+        return rows > SMALL_ROWS ? Size.MIDDLING : Size.SMALL;
     }
 
-    private static long expectedRows(BoundQuery query) {
+    static long expectedRows(BoundQuery query) {
         long rows = 0;
         for (Scan scan : query.scans()) {
-            rows = LongMath.saturatedAdd(rows, scan.sweeps() ? Long.MAX_VALUE : scan.estimatedRows());
+            rows = LongMath.saturatedAdd(rows, expectedRows(scan));
         }
         return rows;
+    }
+
+    static long expectedRows(Scan scan) {
+        return scan.sweeps() ? Long.MAX_VALUE : scan.estimatedRows();
     }
 
     /**
      * Null if it looks larger than {@code most}, or proves too large. Its scans then stay planned for the next route.
      *
-     * @param standsBack whether to leave a query that looks small enough to DuckDB all the same
+     * @param standsBack is asked whether to leave a query that looks small enough to DuckDB, if that would end it sooner
      */
     @Nullable
-    HeldRows run(CompiledQuery compiled, BoundQuery query, Size most, Predicate<BoundQuery> standsBack) {
+    HeldRows run(CompiledQuery compiled, BoundQuery query, Size most, BooleanSupplier standsBack) {
         RunningQuery running = query.running();
         Size[] found = {Size.LARGE};
         long[] start = new long[1];
+        var heavy = new AtomicReference<@Nullable Choice>();
         HeldRows rows = engine.inJava(running, () -> {
             start[0] = System.nanoTime();
-            long maxRows = maxRows(query);
-            long expectedRows = expectedRows(query);
-            Size whole = sizeOf(expectedRows, maxRows);
-            Optional<Streams> streams = loneStreams.of(compiled, query, maxRows);
-            Size expected = streams.isPresent() && whole == Size.LARGE ? Size.MIDDLING : whole;
-            boolean triesWhole = whole.compareTo(most) <= 0 && !standsBack.test(query);
-            if (expected.compareTo(most) > 0 || (streams.isEmpty() && !triesWhole)) {
+            Choice choice = streams.of(compiled, query, maxRows(query));
+            Size expected = sizeOf(query, choice);
+            if (expected.compareTo(most) > 0 || (gainsFromThreads(query, choice) && standsBack.getAsBoolean())) {
                 found[0] = expected;
                 return null;
+            } else if (choice != null && choice.isHeavy()) {
+                heavy.set(choice);
+                return null;
             }
-            running.expectRows(expectedRows);
-            Evaluator evaluator = query.binding().evaluator();
-            HeldRows answer = streams.map(chosen -> attempt(
-                            compiled,
-                            () -> compiled.run(
-                                    evaluator, chosen, LoneStreams.helpers(query), maxRows, running::giveWay)))
-                    .orElse(null);
-            if (answer == null && triesWhole) {
-                answer =
-                        attempt(compiled, () -> compiled.run(evaluator, query.scans()::get, maxRows, running::giveWay));
-            } else if (answer == null) {
-                found[0] = whole;
-            }
-            if (answer == null) {
-                handedOver.increment();
-            } else {
-                answered.increment();
+            running.allowForStreamed(choice == null ? 0 : choice.streamedRows());
+            running.expectRows(choice == null ? expectedRows(query) : choice.cost());
+            HeldRows answer = attempt(compiled, query, choice);
+            if (answer != null) {
                 found[0] = expected == Size.SMALL && running.hasProvedLarge() ? Size.SLOW : expected;
             }
             return answer;
         });
+        if (heavy.get() != null) {
+            rows = engine.inJavaAsHeavy(running, () -> attempt(compiled, query, heavy.get()));
+            found[0] = rows == null ? Size.LARGE : Size.MIDDLING;
+        }
         if (found[0] == Size.SMALL && System.nanoTime() - start[0] > LATE_NANOS) {
             query.plan().sizes().noteLate(query.sizeKey());
         } else {
@@ -143,13 +140,29 @@ public final class JavaRuns {
         return rows;
     }
 
-    private static @Nullable HeldRows attempt(CompiledQuery compiled, Supplier<CompiledQuery.Result> run) {
+    private @Nullable HeldRows attempt(CompiledQuery compiled, BoundQuery query, @Nullable Choice choice) {
+        HeldRows rows;
         try {
-            return Work.briefly(() ->
-                            Work.ifAffordable(() -> JavaAnswer.of(compiled.outputs(), run.get(), MAX_RESULT_BYTES)))
+            rows = Work.briefly(() -> Work.ifAffordable(() ->
+                            JavaAnswer.of(compiled.outputs(), compute(compiled, query, choice), MAX_RESULT_BYTES)))
                     .orElse(null);
         } catch (TooLarge _) {
-            return null;
+            rows = null;
         }
+        (rows == null ? handedOver : answered).increment();
+        return rows;
+    }
+
+    private static CompiledQuery.Result compute(CompiledQuery compiled, BoundQuery query, @Nullable Choice choice) {
+        Evaluator evaluator = query.binding().evaluator();
+        Runnable giveWay = query.running()::giveWay;
+        return choice == null
+                ? compiled.run(evaluator, query.scans()::get, maxRows(query), giveWay)
+                : compiled.run(
+                        evaluator,
+                        choice.streams(),
+                        StreamChoice.helpers(query),
+                        choice.limit(maxRows(query)),
+                        giveWay);
     }
 }

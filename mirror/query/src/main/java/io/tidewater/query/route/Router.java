@@ -26,7 +26,7 @@ import io.tidewater.query.spread.SpreadTotals;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.Predicate;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -64,7 +64,7 @@ public final class Router {
         this.engine = engine;
         this.maintained = maintained;
         totals = new SpreadTotals(context, scans, engine);
-        java = new JavaRuns(context, engine, new LoneStreams(spread, totals));
+        java = new JavaRuns(context, engine, new StreamChoice(spread, totals));
         this.spread = spread;
         duckDbRuns = context.metrics().counter("duckdb_runs");
         maxJavaRows = context.get(Settings.QUERY_JAVA_ROWS);
@@ -120,7 +120,7 @@ public final class Router {
     private Answer answer(BoundQuery query, Route route) {
         return switch (route) {
             case Route.Small(var compiled) -> {
-                HeldRows rows = java.run(compiled, query, Size.SMALL, JavaRuns::gainsFromThreads);
+                HeldRows rows = java.run(compiled, query, Size.SMALL, () -> true);
                 yield rows != null ? engine.open(rows, query.running()) : answer(query, routeOfManyRows(query));
             }
             case Route.Maintained(var form) -> maintained.answer(form, query, () -> answer(query, routeOfScan(query)));
@@ -140,15 +140,15 @@ public final class Router {
     /** Java answers some queries that fail in DuckDB. If it stood back only for DuckDB's threads, it has its turn after such a failure. */
     private Answer inEither(BoundQuery query, CompiledQuery compiled, boolean mayAvoidScans) {
         var stoodBack = new AtomicBoolean();
-        Predicate<BoundQuery> standsBack = planned -> {
-            stoodBack.set(JavaRuns.gainsFromThreads(planned));
-            return stoodBack.get();
+        BooleanSupplier standsBack = () -> {
+            stoodBack.set(true);
+            return true;
         };
         try {
             return byScans(query, () -> java.run(compiled, query, Size.MIDDLING, standsBack), mayAvoidScans);
         } catch (PgException e) {
             HeldRows rows = stoodBack.get() && dependsOnExecutor(e)
-                    ? java.run(compiled, query, Size.MIDDLING, _ -> false)
+                    ? java.run(compiled, query, Size.MIDDLING, () -> false)
                     : null;
             if (rows == null) {
                 throw e;

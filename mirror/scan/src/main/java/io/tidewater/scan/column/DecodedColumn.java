@@ -36,6 +36,10 @@ public sealed interface DecodedColumn extends Weighed
 
     /** The same for a vector in borrowed arrays. What {@link #take(int[])} gives shares none of those. */
     static DecodedColumn ofBorrowed(ColumnVector vector, ValueOrder order) {
+        if (vector instanceof BytesVector plain && plain.codes() == null) {
+            // Some of its rows are given as codes, and a dictionary is known by its offsets.
+            return of(new BytesVector(plain.data(), plain.offsets().clone(), null, plain.nulls()), order);
+        }
         return vector instanceof BytesVector strings && strings.codes() != null
                 ? new UnpackedDictionary(
                         strings,

@@ -65,9 +65,7 @@ final class DictionaryColumn implements DecodedColumn {
     }
 
     private BytesVector take(int[] rows, int count, int[] taken) {
-        for (int i = 0; i < count; i++) {
-            taken[i] = code(rows[i]);
-        }
+        codes.gatherCodes(rows, count, taken);
         return new BytesVector(data, offsets, taken, Bits.take(nulls(), rows, count));
     }
 

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class LongColumn implements DecodedColumn {
     private static final VarHandle WORD = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+    private static final VarHandle CHAR = MethodHandles.byteArrayViewVarHandle(char[].class, ByteOrder.LITTLE_ENDIAN);
     private static final int ZONE_SHIFT = 10;
     private static final int ZONE_ROWS = 1 << ZONE_SHIFT;
 
@@ -151,6 +152,8 @@ final class LongColumn implements DecodedColumn {
                 && max < Long.MAX_VALUE
                 && bitmap.countWithin(min, max) <= selection.count() / ROWS_PER_LEAP) {
             retainByLeaps(bitmap, selection);
+        } else if (runs != null) {
+            retainByRuns(runs, bitmap, selection);
         } else {
             retainDense(bitmap, selection.words, 0, selection.words.length);
         }
@@ -207,6 +210,14 @@ final class LongColumn implements DecodedColumn {
             }
         }
         selection.clear(keptTo, size);
+    }
+
+    private void retainByRuns(int[] starts, RankBitmap set, Selection selection) {
+        for (int run = 0; run < starts.length - 1; run++) {
+            if (set.bit(rank(starts[run])) == 0) {
+                selection.clear(starts[run], starts[run + 1]);
+            }
+        }
     }
 
     private void retainBySearch(LongSet set, int first, int end, Selection selection) {
@@ -359,8 +370,50 @@ final class LongColumn implements DecodedColumn {
     }
 
     private void gather(int[] rows, int count, long[] ranks) {
-        for (int i = 0; i < count; i++) {
-            ranks[i] = rank(rows[i]);
+        byte[] bytes = packed;
+        long least = min;
+        switch (width) {
+            case 0 -> Arrays.fill(ranks, 0, count, least);
+            case 1 -> {
+                for (int i = 0; i < count; i++) {
+                    ranks[i] = least + Byte.toUnsignedInt(bytes[rows[i]]);
+                }
+            }
+            case 2 -> {
+                for (int i = 0; i < count; i++) {
+                    ranks[i] = least + (char) CHAR.get(bytes, 2 * rows[i]);
+                }
+            }
+            default -> {
+                int step = width;
+                long mask = widthMask;
+                for (int i = 0; i < count; i++) {
+                    ranks[i] = least + ((long) WORD.get(bytes, step * rows[i]) & mask);
+                }
+            }
+        }
+    }
+
+    /** The same for the codes of a dictionary, at the first so many of some rows. */
+    void gatherCodes(int[] rows, int count, int[] codes) {
+        byte[] bytes = packed;
+        int least = (int) min;
+        switch (width) {
+            case 1 -> {
+                for (int i = 0; i < count; i++) {
+                    codes[i] = least + Byte.toUnsignedInt(bytes[rows[i]]);
+                }
+            }
+            case 2 -> {
+                for (int i = 0; i < count; i++) {
+                    codes[i] = least + (char) CHAR.get(bytes, 2 * rows[i]);
+                }
+            }
+            default -> {
+                for (int i = 0; i < count; i++) {
+                    codes[i] = (int) rank(rows[i]);
+                }
+            }
         }
     }
 

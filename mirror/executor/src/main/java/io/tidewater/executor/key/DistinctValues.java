@@ -1,0 +1,126 @@
+package io.tidewater.executor.key;
+
+import io.tidewater.executor.vector.Arena;
+import io.tidewater.executor.vector.Representation;
+import io.tidewater.executor.vector.Vector;
+import io.tidewater.table.vector.Bits;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/** Which values each group has had. It has a bit for each value in each group, for as long as that takes less than listing them. */
+public final class DistinctValues {
+    /** A listed pair takes about four times as many. */
+    private static final int BITS_PER_ROW = 32;
+
+    private static final int FREE_BITS = 1 << 16;
+    private static final int MOST_BITS = 1 << 28;
+
+    private interface PairAction {
+        void accept(int value, int group);
+    }
+
+    private final ColumnNumbering values;
+    private long rows;
+
+    /** A bit's number is that of the value, above so many bits for the group. */
+    private int shift;
+
+    private long[] bits = {};
+    private @Nullable PairNumbering listed;
+
+    public DistinctValues(Representation representation) {
+        values = ColumnNumbering.of(representation, new Density(0, 0));
+    }
+
+    /** @param groups how many there are so far */
+    public void add(Vector added, int[] groupOfRow, int groups) {
+        int[] numbers = Arena.atLeastInts(added.size());
+        values.add(added, numbers);
+        add(numbers, groupOfRow, added.size(), groups);
+    }
+
+    private void add(int[] numbers, int[] groupOfRow, int size, int groups) {
+        rows += size;
+        if (listed == null
+                && (groups > 1L << shift || (long) values.count() << shift > (long) Long.SIZE * bits.length)) {
+            arrange(groups);
+        }
+        if (listed != null) {
+            listed.add(numbers, values.count(), groupOfRow, groups, size);
+            return;
+        }
+        long[] words = bits;
+        int low = shift;
+        for (int row = 0; row < size; row++) {
+            int bit = numbers[row] << low | groupOfRow[row];
+            words[bit >>> 6] |= 1L << bit;
+        }
+    }
+
+    private void arrange(int groups) {
+        int wanted = Integer.SIZE - Integer.numberOfLeadingZeros(Math.max(groups - 1, 0));
+        long needed = (long) values.count() << wanted;
+        if (needed > Math.min(FREE_BITS + BITS_PER_ROW * rows, MOST_BITS)) {
+            var pairs = new PairNumbering(new Density(0, 0));
+            int[][] known = pairs();
+            pairs.add(known[0], values.count(), known[1], groups, known[0].length);
+            listed = pairs;
+            bits = new long[0];
+        } else if (wanted == shift) {
+            bits = Arrays.copyOf(bits, Math.ceilDiv(2 * (int) needed, Long.SIZE));
+        } else {
+            long[] wider = Bits.allocate(2 * (int) needed);
+            forEach((value, group) -> Bits.set(wider, value << wanted | group));
+            bits = wider;
+            shift = wanted;
+        }
+    }
+
+    private void forEach(PairAction action) {
+        for (int pair = 0; listed != null && pair < listed.count(); pair++) {
+            action.accept(listed.first(pair), listed.second(pair));
+        }
+        for (int word = 0; word < bits.length; word++) {
+            for (long rest = bits[word]; rest != 0; rest &= rest - 1) {
+                int bit = word * Long.SIZE + Long.numberOfTrailingZeros(rest);
+                action.accept(bit >>> shift, bit & ((1 << shift) - 1));
+            }
+        }
+    }
+
+    /** The numbers of the values, and their groups. */
+    private int[][] pairs() {
+        int[][] pairs = new int[2][listed != null ? listed.count() : Bits.count(bits)];
+        int[] filled = {0};
+        forEach((value, group) -> {
+            pairs[0][filled[0]] = value;
+            pairs[1][filled[0]++] = group;
+        });
+        return pairs;
+    }
+
+    /** @param groupOf for each of the other's groups, the one here */
+    public void addAll(DistinctValues other, int[] groupOf, int groups) {
+        int[] numberOf = new int[other.values.count()];
+        values.add(other.values.values(), numberOf);
+        int[][] pairs = other.pairs();
+        for (int pair = 0; pair < pairs[0].length; pair++) {
+            pairs[0][pair] = numberOf[pairs[0][pair]];
+            pairs[1][pair] = groupOf[pairs[1][pair]];
+        }
+        rows += other.rows - pairs[0].length;
+        add(pairs[0], pairs[1], pairs[0].length, groups);
+    }
+
+    /** For each group, how many of them are not null. */
+    public long[] counts(int groups) {
+        long[] counts = new long[groups];
+        int ofNull = values.numberOfNull();
+        forEach((value, group) -> counts[group] += value == ofNull ? 0 : 1);
+        return counts;
+    }
+
+    public long retainedBytes() {
+        return values.retainedBytes() + (long) Long.BYTES * bits.length + (listed == null ? 0 : listed.retainedBytes());
+    }
+}

@@ -1,0 +1,57 @@
+package io.tidewater.executor.operator;
+
+import io.tidewater.base.Work;
+import io.tidewater.executor.vector.Arena;
+import java.util.IdentityHashMap;
+import java.util.function.Function;
+
+/**
+ * All that the input of a {@link StreamedScan} reads beside that scan. Each part is computed once, when the first block asks for it.
+ * The query's own run does that, for one thread at a time.
+ */
+final class HeldSides {
+    private final QueryRun whole;
+    private final long streamedRows;
+    private final IdentityHashMap<Operator, SharedRows> ofSteps = new IdentityHashMap<>();
+    private long bytes;
+
+    HeldSides(QueryRun whole, long streamedRows) {
+        this.whole = whole;
+        this.streamedRows = streamedRows;
+    }
+
+    /** About how many rows the scan has. */
+    long streamedRows() {
+        return streamedRows;
+    }
+
+    /** Of an uncorrelated step. */
+    synchronized SharedRows rowsOf(Operator step, QueryRun asking) {
+        SharedRows rows = ofSteps.get(step);
+        if (rows == null) {
+            rows = new SharedRows(compute(asking, run -> step.run(run, RowSet.ONE_ROW, null)), this);
+            ofSteps.put(step, rows);
+        }
+        return rows;
+    }
+
+    /** Computes something that outlasts the block of the run that asks. */
+    synchronized <T> T compute(QueryRun asking, Function<QueryRun, T> task) {
+        long before = Work.heldBytes();
+        T result = lend(asking, task);
+        long charged = Math.max(0, Work.heldBytes() - before);
+        asking.noteKept(charged);
+        bytes += charged;
+        return result;
+    }
+
+    /** The same for something that only that block needs. */
+    synchronized <T> T lend(QueryRun asking, Function<QueryRun, T> task) {
+        return Arena.forKeeping(() -> whole.onThreadOf(asking, task));
+    }
+
+    /** What has been charged for them, on whichever thread. */
+    synchronized long bytes() {
+        return bytes;
+    }
+}

@@ -1,0 +1,201 @@
+package io.tidewater.dialect;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.base.Splitter;
+import io.tidewater.testkit.Slow;
+import io.tidewater.testkit.TestPostgres;
+import io.tidewater.testkit.corpus.Answer;
+import io.tidewater.testkit.corpus.Corpus;
+import io.tidewater.testkit.corpus.Probe;
+import io.tidewater.testkit.corpus.Verdicts;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.ZoneId;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Drawn groupings and top-Ns, which take their largest table in dozens of blocks on several threads, get PostgreSQL's answers. */
+@Slow
+class StreamingDifferentialTest {
+    private static final long SEED = Long.getLong("streaming.seed", 1);
+    private static final int QUERIES = Integer.getInteger("streaming.queries", 150);
+    private static final String ZONE = "America/New_York";
+
+    /** Some children have no parent, and the last are out of their parents' order. The days cross a change of the clocks. */
+    private static final String TABLES = """
+            SELECT setseed(0.25);
+            CREATE FUNCTION draw(bound int) RETURNS int LANGUAGE sql AS 'SELECT CASE WHEN random() > 0.05 THEN floor(random() * bound)::int END';
+            CREATE TABLE parents AS SELECT id, id * 1000003::int8 AS far, md5(id::text)::uuid AS token, 'P-' || id AS code, draw(12) AS kind,
+                'region ' || draw(5) AS region, (draw(9000) / 100.0)::numeric(8, 2) AS weight, (id / 2.0)::numeric(6, 1) AS half,
+                timestamptz '2025-11-01 12:00+00' + id * interval '7 minutes' AS at FROM generate_series(1, 300) id;
+            CREATE TABLE kinds AS SELECT id, id % 10 AS kind, 'a long name of a kind, number ' || id % 7 AS name, id % 4 AS divisor,
+                id * 7 AS low FROM generate_series(0, 14) id;
+            CREATE TABLE children AS SELECT id, parent, parent * 1000003::int8 AS far, md5(parent::text)::uuid AS token, 'P-' || parent AS code,
+                (parent / 2.0)::numeric(9, 3) AS half, id % 20 AS quantity, draw(9) * 922337203685477580 AS big, (draw(100000) / 100.0)::numeric(10, 2) AS amount,
+                (draw(30) * 1e19 / 8)::numeric(30, 3) AS wide, CASE WHEN id > 2000 THEN draw(5) * 1e20 ELSE draw(40) * 0.25 END::numeric AS loose,
+                draw(4000) / 8::float8 AS x, 'sku-' || draw(900) AS sku, (ARRAY['cold-fish', 'Cold-meat', 'dry-goods', '', 'über-größe'])[1 + draw(5)] AS category,
+                draw(3) > 0 AS flag, make_interval(0, 0, 0, draw(4)) AS span,
+                CASE WHEN id % 1500 = 0 THEN 'infinity' ELSE timestamptz '2025-11-01 12:00+00' + id * interval '41 seconds' END AS at
+                FROM (SELECT id, CASE WHEN id > 2600 THEN draw(330) ELSE id / 8 END AS parent FROM generate_series(1, 3000) id) c;
+            ALTER TABLE parents ADD PRIMARY KEY (id);
+            ALTER TABLE kinds ADD PRIMARY KEY (id);
+            ALTER TABLE children ADD PRIMARY KEY (id);
+            ANALYZE""";
+
+    private static final String PARENT_KEYS = """
+            p.id = c.parent; p.far = c.far; p.token = c.token; p.code = c.code; p.half = c.half; p.id = c.parent AND p.code = c.code;
+            p.id = c.parent AND p.weight > c.quantity; p.id = c.parent AND p.region <> 'region 1'""";
+
+    private static final String KIND_JOINS = """
+            JOIN kinds k ON k.id = p.kind; LEFT JOIN kinds k ON k.id = p.kind; JOIN kinds k ON k.kind = p.kind; LEFT JOIN kinds k ON k.kind = c.quantity;
+            JOIN kinds k ON c.amount >= k.low AND c.amount < k.low + 30; JOIN kinds k ON k.id = 3;
+            JOIN (SELECT kind, min(name) AS name, min(id) AS id FROM kinds GROUP BY 1) k ON k.kind = c.quantity;
+            LEFT JOIN LATERAL (SELECT * FROM kinds WHERE kind = p.kind ORDER BY id DESC LIMIT 1) k ON true""";
+
+    private static final String CONDITIONS = """
+            true; true; c.quantity > 4; c.category LIKE '%o%'; c.amount > p.weight OR c.flag; c.id + 0 > 2900; c.id + 0 < 0; upper(c.sku) < 'SKU-5' AND NOT c.flag;
+            c.parent IN (SELECT id * 2 FROM parents); c.quantity NOT IN (SELECT kind FROM kinds); c.quantity > ALL (SELECT kind FROM kinds);
+            EXISTS (SELECT FROM parents o WHERE o.id = c.parent + 1 AND o.weight > c.amount / 20); NOT EXISTS (SELECT FROM kinds o WHERE o.id = c.quantity);
+            c.amount > (SELECT avg(weight) FROM parents); c.amount < (SELECT sum(o.weight) / 2 FROM parents o WHERE o.kind = c.quantity)""";
+
+    private static final String VALUES = """
+            c.parent; c.far; c.token; c.code; c.quantity; c.quantity / 5; c.big; c.amount; c.wide; c.x; c.sku; c.category; c.flag; c.span; c.id;
+            split_part(c.category, '-', 1); lower(c.category) || '!'; length(c.sku); coalesce(c.category, 'none'); c.category IN ('', 'dry-goods');
+            CASE WHEN c.amount > 500 THEN 'dear' WHEN c.flag THEN c.category END; date_trunc('hour', c.at); date_trunc('day', c.at); c.at::date;
+            date_trunc('minute', p.at); extract(hour FROM p.at); (p.at AT TIME ZONE 'Asia/Kolkata')::date; date_bin('25 minutes', c.at, '2001-01-01');
+            p.region; p.id; p.token; p.weight; right(p.code, 1); k.name; k.id; p.region || c.category; round(c.amount, -2); c.amount > p.weight""";
+
+    private static final String AGGREGATES = """
+            count(*); count(c.sku); count(p.id); sum(c.quantity); sum(c.big); sum(c.amount); sum(c.wide); sum(c.loose); sum(c.x); avg(c.amount); avg(c.x);
+            sum(c.amount * c.quantity - p.weight); sum(c.amount::float8 * 0 + c.x * k.id); sum(c.span); min(c.amount); max(c.big); max(c.x); min(c.at); max(p.at);
+            max(c.loose); min(c.wide); max(c.sku); min(k.name); bool_and(c.flag); max(CASE WHEN c.id > 1500 THEN c.amount ELSE 0.005 END);
+            sum(CASE WHEN c.flag THEN c.amount ELSE 0 END); count(DISTINCT ?); count(DISTINCT ?); count(DISTINCT c.loose); sum(DISTINCT c.quantity);
+            percentile_cont(0.5) WITHIN GROUP (ORDER BY c.x); percentile_disc(0.9) WITHIN GROUP (ORDER BY c.far DESC)""";
+
+    private static TestPostgres server;
+    private static Connection postgres;
+    private static JavaMirror mirror;
+
+    @BeforeAll
+    static void load() throws SQLException {
+        server = TestPostgres.start(15, "jit = off");
+        Corpus.createDatabase(server, "family");
+        postgres = server.connect("family");
+        Corpus.execute(postgres, TABLES);
+        var asked = new AtomicInteger();
+        mirror = new JavaMirror(postgres, JavaMirror.helpers(() -> asked.incrementAndGet() % 23 != 0));
+        Corpus.execute(postgres, "SET TimeZone = '" + ZONE + "'");
+    }
+
+    @AfterAll
+    static void close() throws Exception {
+        server.close();
+        mirror.close();
+    }
+
+    @Test
+    void drawnGroupingsAreThoseOfPostgres() {
+        assertStreamedAlike(drawn(QUERIES, StreamingDifferentialTest::grouping));
+    }
+
+    @Test
+    void drawnTopRowsAreThoseOfPostgres() {
+        assertStreamedAlike(drawn(QUERIES / 2, StreamingDifferentialTest::topRows));
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT k.q, count(*) FROM children c JOIN (SELECT id, 6 / divisor AS q FROM kinds) k ON k.id = c.quantity / 4 * 4 + 1 GROUP BY 1",
+                "SELECT sum(CASE WHEN c.quantity % 4 > 0 THEN k.q END) FROM children c JOIN (SELECT id, 6 / divisor AS q FROM kinds) k ON k.id = c.quantity",
+                "SELECT sum(CASE WHEN category = '' THEN 0 WHEN id > 0 THEN 60 / length(category) END) FROM children"
+            })
+    void aValueThatNoRowComesToRaisesNoError(String query) {
+        assertStreamedAlike(List.of(Probe.of(query)));
+    }
+
+    @Test
+    void anErrorInALateBlockEndsTheRun() {
+        assertThat(mirror.answer(Probe.of("SELECT sum(1 / (id - 2950)) FROM children"), ZoneId.of(ZONE)))
+                .isInstanceOfSatisfying(
+                        Answer.Failure.class,
+                        failure -> assertThat(failure.sqlState()).isEqualTo("22012"));
+    }
+
+    private static String grouping(Random random) {
+        int keys = random.nextInt(4);
+        String by = IntStream.rangeClosed(1, keys).mapToObj(String::valueOf).collect(Collectors.joining(", "));
+        return "SELECT %s %s %s"
+                .formatted(
+                        Stream.concat(
+                                        Stream.generate(() -> pick(random, VALUES))
+                                                .distinct()
+                                                .limit(keys),
+                                        Stream.generate(() -> aggregate(random)).limit(1 + random.nextInt(4)))
+                                .collect(Collectors.joining(", ")),
+                        from(random),
+                        keys == 0 ? "" : random.nextInt(8) == 0 ? "GROUP BY ROLLUP (" + by + ")" : "GROUP BY " + by);
+    }
+
+    private static String aggregate(Random random) {
+        return pick(random, AGGREGATES).replace("?", pick(random, VALUES))
+                + (random.nextInt(5) == 0 ? " FILTER (WHERE " + pick(random, CONDITIONS) + ")" : "");
+    }
+
+    private static String topRows(Random random) {
+        return "SELECT c.id, %s, %s %s ORDER BY %s, c.id %s, k.id LIMIT %s OFFSET %s"
+                .formatted(
+                        pick(random, VALUES),
+                        pick(random, VALUES),
+                        from(random),
+                        Stream.generate(() -> pick(random, VALUES) + " " + pick(random, "ASC; DESC; NULLS FIRST"))
+                                .limit(1 + random.nextInt(2))
+                                .collect(Collectors.joining(", ")),
+                        pick(random, "ASC; DESC"),
+                        pick(random, "1; 3; 20; 150; 5000"),
+                        pick(random, "0; 0; 7"));
+    }
+
+    private static String from(Random random) {
+        return "FROM children c %s parents p ON %s %s WHERE %s"
+                .formatted(
+                        pick(random, "JOIN; LEFT JOIN"),
+                        pick(random, PARENT_KEYS),
+                        pick(random, KIND_JOINS),
+                        pick(random, CONDITIONS));
+    }
+
+    private static List<Probe> drawn(int count, Function<Random, String> query) {
+        var random = new Random(SEED);
+        return Stream.generate(() -> Probe.of(query.apply(random))).limit(count).toList();
+    }
+
+    private static void assertStreamedAlike(List<Probe> queries) {
+        int before = mirror.streamedRuns();
+        Verdicts verdicts = Verdicts.of(
+                queries, query -> Answer.of(postgres, query), query -> mirror.answer(query, ZoneId.of(ZONE)), 0);
+
+        assertThat(verdicts.wrong()).isEmpty();
+        assertThat(verdicts.same())
+                .as("%s %s", verdicts.refused(), verdicts.failedAlike())
+                .isEqualTo(queries.size());
+        assertThat(mirror.streamedRuns() - before).isEqualTo(queries.size());
+        assertThat(mirror.runsLeftToDuckDb()).isZero();
+    }
+
+    private static String pick(Random random, String choices) {
+        List<String> all = Splitter.on(';').trimResults().splitToList(choices);
+        return all.get(random.nextInt(all.size()));
+    }
+}

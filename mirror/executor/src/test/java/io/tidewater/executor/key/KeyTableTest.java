@@ -1,0 +1,142 @@
+package io.tidewater.executor.key;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidewater.dialect.type.SqlType;
+import io.tidewater.executor.vector.Representation;
+import io.tidewater.executor.vector.Vector;
+import java.math.BigDecimal;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Whichever forms its tables go through, keys get the numbers that a map would give them. */
+class KeyTableTest {
+    private static final List<SqlType> TYPES = List.of(SqlType.INT8, SqlType.INT8, SqlType.TEXT, SqlType.NUMERIC);
+    private static final long[] SPREADS = {1, 3, 70, 2000, 300_000, Long.MAX_VALUE};
+
+    static LongStream seeds() {
+        return LongStream.range(0, 60);
+    }
+
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void keysAreNumberedInTheOrderOfTheirFirstRows(long seed) {
+        var random = new Random(seed);
+        List<Source> sources =
+                Stream.generate(() -> new Source(random)).limit(1 + seed % 3).toList();
+        var table = new KeyTable();
+        Map<List<Object>, Integer> model = new HashMap<>();
+        for (int block = 0; block < 12; block++) {
+            List<Vector> keys = next(sources, 1 + random.nextInt(1500));
+            assertThat(table.add(keys))
+                    .isEqualTo(rows(keys)
+                            .mapToInt(key -> model.computeIfAbsent(key, _ -> model.size()))
+                            .toArray());
+        }
+
+        List<Vector> sought = next(sources, 1000);
+        assertThat(table.finder().find(sought))
+                .isEqualTo(rows(sought)
+                        .mapToInt(key -> model.getOrDefault(key, -1))
+                        .toArray());
+        List<Vector> kept =
+                IntStream.range(0, sources.size()).mapToObj(table::column).toList();
+        assertThat(rows(kept).mapToInt(model::get).toArray())
+                .isEqualTo(IntStream.range(0, model.size()).toArray());
+    }
+
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void eachGroupCountsEachValueOnce(long seed) {
+        var random = new Random(seed);
+        var source = new Source(random);
+        int groups = 1 << random.nextInt(13);
+        List<DistinctValues> halves = Stream.generate(() -> new DistinctValues(Representation.of(source.type)))
+                .limit(2)
+                .toList();
+        Set<List<Object>> model = new HashSet<>();
+        long[] counts = new long[groups];
+        for (int block = 1; block <= 10; block++) {
+            Vector values = source.next(1 + random.nextInt(1500));
+            int soFar = Math.ceilDiv(groups * block, 10);
+            int[] groupOfRow = random.ints(values.size(), 0, soFar).toArray();
+            halves.get(block % 2).add(values, groupOfRow, soFar);
+            for (int row = 0; row < groupOfRow.length; row++) {
+                if (!values.isNull(row) && model.add(List.of(groupOfRow[row], plain(values.get(row))))) {
+                    counts[groupOfRow[row]]++;
+                }
+            }
+        }
+        halves.getFirst().addAll(halves.getLast(), IntStream.range(0, groups).toArray(), groups);
+
+        assertThat(halves.getFirst().counts(groups)).isEqualTo(counts);
+    }
+
+    private static List<Vector> next(List<Source> sources, int size) {
+        return sources.stream().map(source -> source.next(size)).toList();
+    }
+
+    private static Stream<List<Object>> rows(List<Vector> columns) {
+        return IntStream.range(0, columns.getFirst().size())
+                .mapToObj(row ->
+                        columns.stream().map(column -> plain(column.get(row))).toList());
+    }
+
+    private static Object plain(Object value) {
+        return value instanceof BigDecimal exact ? exact.stripTrailingZeros() : value;
+    }
+
+    /** Values that lie close or far apart, drift, and now and then change their ways. */
+    private static final class Source {
+        final SqlType type;
+        private final Random random;
+        private long least;
+        private long spread;
+        private Vector dictionary;
+
+        Source(Random random) {
+            this.random = random;
+            type = TYPES.get(random.nextInt(TYPES.size()));
+            least = random.nextBoolean() ? 0 : Long.MAX_VALUE - 1000;
+        }
+
+        Vector next(int size) {
+            if (dictionary == null || random.nextInt(5) == 0) {
+                spread = SPREADS[random.nextInt(SPREADS.length)];
+                dictionary = drawn(3000);
+            }
+            least += random.nextInt(400) - 100;
+            return random.nextBoolean()
+                    ? drawn(size)
+                    : dictionary.take(random.ints(size, 0, dictionary.size()).toArray());
+        }
+
+        private Vector drawn(int size) {
+            boolean hasNulls = random.nextInt(3) == 0;
+            int scale = random.nextInt(3);
+            List<Object> values = new ArrayList<>();
+            while (values.size() < size) {
+                long value = least + random.nextLong(spread);
+                values.add(
+                        hasNulls && random.nextInt(20) == 0
+                                ? null
+                                : type.equals(SqlType.TEXT)
+                                        ? "0".repeat((int) (value & 7)) + value
+                                        : type.equals(SqlType.NUMERIC)
+                                                ? BigDecimal.valueOf(value, scale)
+                                                : (Object) value);
+            }
+            return Vector.of(type, values);
+        }
+    }
+}

@@ -1,0 +1,134 @@
+package io.tidewater.query.route;
+
+import com.google.common.math.LongMath;
+import io.tidewater.engine.QueryEngine;
+import io.tidewater.executor.operator.CompiledQuery;
+import io.tidewater.executor.operator.Helpers;
+import io.tidewater.executor.operator.Streams;
+import io.tidewater.query.plan.BoundQuery;
+import io.tidewater.query.spread.SpreadQueries;
+import io.tidewater.query.spread.SpreadTotals;
+import io.tidewater.scan.Scan;
+import io.tidewater.scan.ScanCounts;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import org.jspecify.annotations.Nullable;
+
+/** Decides which of a query's scans Java takes block by block, and whether it can then answer one that it could not hold. */
+final class StreamChoice {
+    /** Fewer rows are not worth a look at the plan. */
+    private static final int FEW_ROWS = 512;
+
+    /** The most rows that are streamed, in units of {@code query.java_rows}. */
+    private static final int MOST_STREAMED = 256;
+
+    /** The same for the sides that they are joined to, which cost little more than their index. */
+    private static final int MOST_HELD = 4;
+
+    /** More rows take one thread over a quarter of a second. */
+    private static final long HEAVY_ROWS = 16_000_000;
+
+    /** One thread here ends a scan of so many times {@code query.spread_rows} as soon as DuckDB does on all nodes. */
+    private static final int UNSPREAD = 8;
+
+    /** A row that is held costs about as much as so many that are streamed. */
+    private static final int STREAMED_PER_HELD = 4;
+
+    private static final Executor THREADS = Executors.newCachedThreadPool(Thread.ofPlatform()
+            .name("grouping-", 0)
+            .daemon()
+            .stackSize(QueryEngine.STACK_BYTES)
+            .factory());
+
+    /**
+     * How a run would go. The rows are those that its scans expect.
+     *
+     * @param heldRows those that streamed ones are joined to
+     * @param otherRows those that no streamed step reads. They are endless if a scan sweeps.
+     * @param isAllowed whether Java takes it however many its rows are in all
+     * @param isHeavy whether it then belongs in the heavy lane, where few read the store at once
+     */
+    record Choice(
+            Streams streams, long streamedRows, long heldRows, long otherRows, boolean isAllowed, boolean isHeavy) {
+        /** In rows that are held. */
+        long cost() {
+            return LongMath.saturatedAdd(streamedRows / STREAMED_PER_HELD, LongMath.saturatedAdd(heldRows, otherRows));
+        }
+
+        /** Those that one thread must work on while free ones wait. The usual side of a join costs too little to count. */
+        long serialRows() {
+            return LongMath.saturatedAdd(otherRows, heldRows > 2 * streamedRows ? heldRows : 0);
+        }
+
+        /** The most rows of any one step. */
+        long limit(long maxRows) {
+            return isAllowed ? LongMath.saturatedMultiply(MOST_HELD, maxRows) : maxRows;
+        }
+    }
+
+    private final SpreadQueries spread;
+    private final SpreadTotals totals;
+
+    StreamChoice(SpreadQueries spread, SpreadTotals totals) {
+        this.spread = spread;
+        this.totals = totals;
+    }
+
+    static Helpers helpers(BoundQuery query) {
+        return new Helpers(
+                query.running().helpedBy(THREADS),
+                query.running(),
+                block -> query.running().atPace(block::getAsBoolean));
+    }
+
+    /** Null if it has nothing to stream. */
+    @Nullable
+    Choice of(CompiledQuery compiled, BoundQuery query, long maxRows) {
+        List<Scan> scans = query.scans();
+        long all = JavaRuns.expectedRows(query);
+        Streams streams = all < FEW_ROWS
+                ? null
+                : compiled.streams(scans::get, scan -> scan.estimatedRows() >= FEW_ROWS && !scan.awaitsIndex());
+        if (streams == null || streams.isEmpty()) {
+            return null;
+        }
+        long streamed = 0;
+        long held = 0;
+        long others = 0;
+        long read = 0;
+        boolean sweeps = false;
+        for (int index = 0; index < scans.size(); index++) {
+            Scan scan = scans.get(index);
+            if (!streams.covers(index)) {
+                others = LongMath.saturatedAdd(others, JavaRuns.expectedRows(scan));
+                continue;
+            } else if (streams.contains(index)) {
+                streamed += scan.estimatedRows();
+            } else {
+                held += scan.estimatedRows();
+            }
+            read += all > maxRows ? rowsToRead(scan) : 0;
+            sweeps |= all == Long.MAX_VALUE && scan.sweeps();
+        }
+        boolean allowed = all > maxRows
+                && others <= maxRows
+                && held / MOST_HELD <= maxRows
+                && streamed / MOST_STREAMED <= maxRows
+                && !isBetterSpread(read, sweeps)
+                && scans.stream().noneMatch(Scan::awaitsIndex)
+                && !totals.suits(query);
+        return new Choice(streams, streamed, held, others, allowed, allowed && (sweeps || read > HEAVY_ROWS));
+    }
+
+    private static long rowsToRead(Scan scan) {
+        ScanCounts counts = scan.counts();
+        return scan.isExact() ? scan.estimatedRows() : counts.rows() - counts.rowsSkipped();
+    }
+
+    /** What one node's caches cannot hold, those of all may. */
+    private boolean isBetterSpread(long rows, boolean sweeps) {
+        return spread.leastRows() == 0
+                || (spread.fragments().nodes() > 1 && rows / (sweeps ? 1 : UNSPREAD) > spread.leastRows());
+    }
+}
