@@ -8,7 +8,7 @@
 | A hold | A gap from its start to its end. A read without a bound still gets the entries. | Each reader of that feed reads the table again after each hold, as after the drop of a large partition. |
 | A null in a column that 0.4.0 retyped | `22000`, if the entry is from before format 5. Each feed keeps that position. | True nulls there get it too, until they expire. |
 
-A gap would not do for the nulls, since a read without a bound passes gaps. The tables of the first copy of all get no gap: the mirror's history begins with their copies, and every busy table would otherwise begin with one. Publishing held entries under their own positions would be the right answer. It needs files whose positions lie before their batch, and was not built.
+A gap would not do for the nulls, since a read without a bound passes gaps. The tables of the first copy of all get no gap: the mirror's history begins with their copies, and every busy table would otherwise begin with one, which would also lift its `oldest_position` past the copy's rows. So a reader with a position from during that copy is still not told. Publishing held entries under their own positions would be the right answer. It needs files whose positions lie before their batch, and was not built.
 
 **A partition's copy.** Its gap began where the table had last been closed, since an attachment closes nothing. `Handovers` now notes the attachment. It also follows closings in order, where a second one in the same span had made the first gap begin at 0.
 
