@@ -13,6 +13,7 @@ import io.tidewater.testkit.corpus.Corpus;
 import io.tidewater.testkit.corpus.Probe;
 import io.tidewater.testkit.corpus.Verdicts;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -526,5 +527,19 @@ class ToolsIT {
     @Test
     void aChangeOfPasswordPointsToTheMirrorsOwnUsers() {
         assertThat(psql(owner, "ALTER USER ana PASSWORD 'other'").err()).contains("25006", "tidewater user");
+    }
+
+    @Test
+    void aNodeThatWasAddedToTheFileIsListed() throws IOException {
+        Path file = cluster.local().configFile();
+        String before = Files.readString(file);
+        Files.writeString(file, before + "node.apply-9 = apply 127.0.0.1:1 apply-9\n");
+        try {
+            Eventually.until(
+                    "it is listed",
+                    () -> psql(owner, "TABLE tidewater.nodes").succeeded().out().contains("apply-9"));
+        } finally {
+            Files.writeString(file, before);
+        }
     }
 }
