@@ -100,7 +100,7 @@ public final class ApplyWorker {
         columns = new ColumnCache(bench, keyDisk);
         stocker = new KeyStocker(bench, keyDisk);
         vectors = new DeleteVectors(environment, metered, options.limits().keyCacheBytes() / 4);
-        jobs = new JobDuties(bench, options.name(), keys, vectors, this::state);
+        jobs = new JobDuties(bench, options.name(), keys, keyDisk, vectors, this::state);
         refounder = new Refounder(bench, options.name(), options.mirror(), () -> ApplyControl.beforeKept(bench));
         silence = new Pace(environment, SILENCE);
     }
@@ -234,7 +234,7 @@ public final class ApplyWorker {
         return switch (duty) {
             case LEAD -> watch();
             case RUN_JOBS -> loaded ? jobs.compact(false) : POLL;
-            case RUN_INDEX_JOBS -> jobs.index(false);
+            case RUN_INDEX_JOBS -> jobs.index();
             case RUN_MORE_INDEX_JOBS -> jobs.indexBeside();
             case BEAT_FOR_JOBS -> jobs.beat();
             default -> POLL;
@@ -260,8 +260,8 @@ public final class ApplyWorker {
                 || state.version().value() == 0
                 || (!loaded && state.committer().equals(options.name()))) {
             duties = Committer.takeOver(bench, options.name(), versions)
-                    .map(committer ->
-                            new CommitterDuties(bench, options, committer, versions.chain(), keys, columns, vectors));
+                    .map(committer -> new CommitterDuties(
+                            bench, options, committer, versions.chain(), keys, keyDisk, columns, vectors));
             duties.ifPresent(_ -> LOG.info(
                     "Committing as epoch {}, from position {}",
                     state.epoch().value() + 1,

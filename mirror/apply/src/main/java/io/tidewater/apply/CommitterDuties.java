@@ -18,8 +18,10 @@ import io.tidewater.apply.indexes.IndexChooser;
 import io.tidewater.apply.indexes.LargeBuilds;
 import io.tidewater.apply.indexes.RunJobs;
 import io.tidewater.apply.indexes.SmallBuilds;
+import io.tidewater.apply.jobs.JobKind;
 import io.tidewater.apply.keys.ColumnCache;
 import io.tidewater.apply.keys.KeyCache;
+import io.tidewater.apply.keys.KeyDisk;
 import io.tidewater.apply.strays.StrayBook;
 import io.tidewater.apply.strays.StrayKeeper;
 import io.tidewater.apply.tables.Applier;
@@ -76,6 +78,7 @@ final class CommitterDuties {
             Committer committer,
             Chain versions,
             KeyCache keys,
+            KeyDisk keyDisk,
             ColumnCache columns,
             DeleteVectors vectors) {
         this.committer = committer;
@@ -96,7 +99,7 @@ final class CommitterDuties {
         indexer = new KeyIndexer(bench, committer, keys, vectors, purge, options.interval());
         chooser = new IndexChooser(bench, committer, options.indexBudget());
         var runJobs = new RunJobs(options.limits(), committer, purge, strays);
-        smallBuilds = new SmallBuilds(bench, committer, vectors, runJobs);
+        smallBuilds = new SmallBuilds(bench, committer, vectors, keyDisk, runJobs);
         largeBuilds = new LargeBuilds(bench, committer, runJobs);
         requestsPause = Comparators.min(Duration.ofSeconds(2), Comparators.max(POLL, options.interval()));
         timePerRun = Comparators.min(POLL, options.interval().dividedBy(RUNS_PER_ROUND));
@@ -153,7 +156,10 @@ final class CommitterDuties {
                 largeBuilds.step();
                 yield largeBuilds.isIdle() ? POLL : POLL.dividedBy(3);
             }
-            case RUN_INDEX_JOBS -> largeBuilds.hasPostedJobs() ? jobs.index(true) : POLL.dividedBy(3);
+            case RUN_INDEX_JOBS -> {
+                List<JobKind> kinds = largeBuilds.kindsForCommitter();
+                yield kinds.isEmpty() ? POLL.dividedBy(3) : jobs.index(kinds, true);
+            }
             case RUN_MORE_INDEX_JOBS -> POLL;
             case KEEP_STRAYS -> strayKeeper.step();
             case BEAT_FOR_JOBS -> jobs.beat();

@@ -4,6 +4,7 @@ import io.tidewater.apply.indexes.IndexLane;
 import io.tidewater.apply.jobs.JobKind;
 import io.tidewater.apply.jobs.JobRunner;
 import io.tidewater.apply.keys.KeyCache;
+import io.tidewater.apply.keys.KeyDisk;
 import io.tidewater.apply.tables.RewriteRunner;
 import io.tidewater.apply.work.ThrottledStore;
 import io.tidewater.apply.work.Workbench;
@@ -27,15 +28,21 @@ final class JobDuties {
     private final IndexLane secondLane;
     private volatile boolean isIndexing;
 
-    JobDuties(Workbench bench, String nodeName, KeyCache keys, DeleteVectors vectors, Supplier<MirrorState> state) {
+    JobDuties(
+            Workbench bench,
+            String nodeName,
+            KeyCache keys,
+            KeyDisk disk,
+            DeleteVectors vectors,
+            Supplier<MirrorState> state) {
         this.bench = bench;
         this.keys = keys;
         this.vectors = vectors;
         this.state = state;
         runner = new JobRunner(bench, nodeName);
         var throttled = new Workbench(bench, new ThrottledStore(bench));
-        firstLane = new IndexLane(throttled, vectors, state);
-        secondLane = new IndexLane(throttled, vectors, state);
+        firstLane = new IndexLane(throttled, vectors, disk, state);
+        secondLane = new IndexLane(throttled, vectors, disk, state);
     }
 
     long jobsDone() {
@@ -53,10 +60,12 @@ final class JobDuties {
                 : POLL.multipliedBy(onCommitter ? 4 : 2);
     }
 
-    /** A standby has a second lane for the short jobs, and the committer has not. */
-    Duration index(boolean onCommitter) {
-        List<JobKind> kinds =
-                onCommitter ? List.of(JobKind.INDEX, JobKind.BUILD) : List.of(JobKind.BUILD, JobKind.INDEX);
+    /** A standby has a second lane for the short jobs. */
+    Duration index() {
+        return index(List.of(JobKind.BUILD, JobKind.INDEX), false);
+    }
+
+    Duration index(List<JobKind> kinds, boolean onCommitter) {
         MirrorState now = state.get();
         boolean tried = now.tables().values().stream()
                         .anyMatch(table -> !table.indexes().isEmpty())

@@ -12,6 +12,7 @@ import io.tidewater.table.schema.ColumnType;
 import io.tidewater.table.schema.ColumnType.Kind;
 import io.tidewater.table.schema.TableSchema;
 import io.tidewater.table.schema.Value;
+import io.tidewater.table.schema.ValueOrder;
 import io.tidewater.table.state.Ancestor;
 import io.tidewater.table.vector.ColumnVector;
 import io.tidewater.table.vector.RowBlock;
@@ -20,6 +21,7 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 
@@ -38,6 +40,9 @@ record Family(Kind kind) {
 
     /** As a number, this stands for NULL. */
     static final int NOBODY = -1;
+
+    /** As a UUID, this is another value with the code of the number 1. */
+    static final int TWIN_OF_ONE = -3;
 
     TableSchema table(int id) {
         return new TableSchema(
@@ -90,7 +95,20 @@ record Family(Kind kind) {
         return vector.build();
     }
 
+    /** The hash mixes one half in after the other, so the second can make up for a change in the first. */
+    private static Value twin(byte[] uuid) {
+        long start = (uuid.length + 1L) * 0x9E3779B97F4A7C15L;
+        long first = Words.littleLong(uuid, 0);
+        byte[] twin = new byte[uuid.length];
+        Words.putLittleLong(twin, 0, ~first);
+        Words.putLittleLong(twin, 8, Words.littleLong(uuid, 8) ^ Words.mix(start ^ first) ^ Words.mix(start ^ ~first));
+        return new Value.OfBytes(twin);
+    }
+
     private static Value value(Kind kind, int number) {
+        if (number == TWIN_OF_ONE) {
+            return twin(ValueOrder.bytes(value(kind, 1)));
+        }
         return switch (kind) {
             case TEXT -> new Value.OfBytes(Long.toString(Words.mix(number), 36).getBytes(UTF_8));
             case UUID ->

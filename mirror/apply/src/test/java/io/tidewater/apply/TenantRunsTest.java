@@ -259,27 +259,38 @@ class TenantRunsTest {
         assertThat(codes(TASKS, IndexRun::links, Labels.LINK, Labels.LABEL)).containsEntry(1L, Labels.NONE);
     }
 
-    @Test
-    void aLateChildFindsItsOldParentByAnIntegerKey() {
+    @ParameterizedTest
+    @EnumSource(names = {"BIGINT", "UUID", "TEXT"})
+    void lateChildrenAndGrandchildrenFindTheirOldParentsByKey(Kind kind) {
+        family = new Family(kind);
         int projects = 150_000;
+        int[] late = {0, 3, 70_001, projects - 1};
         mirror.batches.define(family.tables());
         write(PROJECTS, Operation.INSERT, IntStream.range(0, projects), project -> project % 200);
-        write(TASKS, Operation.INSERT, IntStream.of(3, projects - 1), task -> task);
+        mirror.round();
+        write(PROJECTS, Operation.UPDATE, IntStream.of(3), _ -> 77);
+        write(TASKS, Operation.INSERT, IntStream.concat(IntStream.of(late), IntStream.of(projects)), task -> task);
+        write(NOTES, Operation.INSERT, IntStream.of(late), note -> note);
         mirror.round();
         ask(Family.byTenant(TASKS));
-        assertThat(codes(TASKS, IndexRun::links, Labels.LINK, Labels.LABEL).values())
-                .containsExactlyInAnyOrder(label(3), label(199));
+        ask(Family.byTenant(NOTES));
+
+        IntUnaryOperator tenant = id -> id == projects ? NO_PARENT : id == 3 ? 77 : id % 200;
+        assertThat(codes(TASKS, IndexRun::links, Labels.LINK, Labels.LABEL))
+                .isEqualTo(labels(IntStream.concat(IntStream.of(late), IntStream.of(projects)), tenant));
+        assertThat(codes(NOTES, IndexRun::links, Labels.LINK, Labels.LABEL))
+                .isEqualTo(labels(IntStream.of(late), tenant));
     }
 
     @Test
-    void aLargeParentTableIsReadWholeOnlyForManyChildren() {
+    void aLargeParentTableThatIsNotJoinedByItsKeyIsReadWholeOnlyForManyChildren() {
         family = new Family(Kind.UUID);
         int projects = 150_000;
         mirror.batches.define(family.tables());
-        write(PROJECTS, Operation.INSERT, IntStream.range(0, projects), project -> project % 200);
+        write(PROJECTS, Operation.INSERT, IntStream.range(0, projects), project -> project);
         write(TASKS, Operation.INSERT, IntStream.of(0, projects - 1), task -> task);
         mirror.round();
-        ask(Family.byTenant(TASKS));
+        ask(Family.byTenant(TASKS).under(List.of(new Ancestor(PROJECTS, OWNER, BODY))));
         assertThat(codes(TASKS, IndexRun::links, Labels.LINK, Labels.LABEL).values())
                 .hasSize(2)
                 .containsOnlyOnce(Labels.NONE);
@@ -289,6 +300,23 @@ class TenantRunsTest {
         assertThat(codes(TASKS, IndexRun::links, Labels.LINK, Labels.LABEL).values())
                 .hasSize(601)
                 .doesNotContain(Labels.NONE);
+    }
+
+    @Test
+    void aChildDoesNotTakeTheTenantOfAParentThatOnlyHasItsCode() {
+        family = new Family(Kind.UUID);
+        mirror.batches.define(family.tables());
+        write(PROJECTS, Operation.INSERT, IntStream.range(0, PROJECT_COUNT), TenantRunsTest::tenantOf);
+        write(TASKS, Operation.INSERT, IntStream.of(1, 2), task -> task == 1 ? 1 : Family.TWIN_OF_ONE);
+        mirror.round();
+        ask(Family.byTenant(TASKS));
+
+        assertThat(Labels.code(family.value(Family.TWIN_OF_ONE))).isEqualTo(Labels.code(family.value(1)));
+        assertThat(codes(TASKS, IndexRun::parts, column(ID), Labels.LABEL))
+                .isEqualTo(labels(IntStream.of(1, 2), task -> task == 1 ? 1 : NO_PARENT));
+        assertThat(pages(TASKS, IndexRun::links, List.of(Labels.LABEL)))
+                .singleElement()
+                .satisfies(links -> assertThat(Labels.codes(links.column(0))).containsExactly(Labels.NONE, label(1)));
     }
 
     @Test

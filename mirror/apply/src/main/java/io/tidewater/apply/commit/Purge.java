@@ -54,15 +54,22 @@ public final class Purge {
                 : committer.clockMillis() - run.labelled().millis() >= dueMillis || needsNewLabels.test(run);
     }
 
+    public boolean isYounger(IndexRun run, Duration age) {
+        return run.objects().limit(1).anyMatch(object -> ageMillis(object) < age.toMillis());
+    }
+
     private static boolean holdsDroppedColumn(TableSchema table, TargetFile file) {
         Set<Integer> present = ChangeColumns.of(table).stream().map(Column::id).collect(Collectors.toSet());
         return file.file().columns().stream().anyMatch(stats -> !present.contains(stats.columnId()));
     }
 
-    /** What capture or format 1 wrote counts as being as old as the log. */
     private boolean isOld(String object) {
-        long writtenMillis =
-                ObjectNames.owner(object).map(ObjectNames.Owner::staging).orElse(0L);
-        return committer.clockMillis() - writtenMillis >= dueMillis;
+        return ageMillis(object) >= dueMillis;
+    }
+
+    /** What capture or format 1 wrote counts as being as old as the log. */
+    private long ageMillis(String object) {
+        return committer.clockMillis()
+                - ObjectNames.owner(object).map(ObjectNames.Owner::staging).orElse(0L);
     }
 }

@@ -1,5 +1,6 @@
 package io.tidewater.apply.indexes;
 
+import io.tidewater.apply.keys.KeyDisk;
 import io.tidewater.apply.work.Workbench;
 import io.tidewater.table.codec.CorruptDataException;
 import io.tidewater.table.parquet.MissingFileException;
@@ -81,9 +82,9 @@ record Ancestry(List<Step> steps) {
      *
      * @param near when the children were written
      */
-    CodeMap label(Workbench bench, DeleteVectors vectors, Referred referred, Lineage near, int threads) {
-        Optional<Referred> above = Optional.of(new Referred()).filter(_ -> steps.size() > 1);
-        var search = new ParentSearch(bench, vectors, steps.getFirst(), referred, above, threads);
+    CodeMap label(Workbench bench, DeleteVectors vectors, KeyDisk disk, Referred referred, Lineage near, int threads) {
+        Optional<Referred> above = Optional.of(new Referred(bench.limits())).filter(_ -> steps.size() > 1);
+        var search = new ParentSearch(bench, vectors, disk, steps.getFirst(), referred, above, threads);
         CodeMap links = search.answers();
         try {
             search.run(near);
@@ -97,8 +98,8 @@ record Ancestry(List<Step> steps) {
                     steps.getFirst().table.schema().name(),
                     steps.getFirst().join.name());
         }
-        above.ifPresent(next ->
-                links.follow(new Ancestry(steps.subList(1, steps.size())).label(bench, vectors, next, near, threads)));
+        above.ifPresent(next -> links.follow(
+                new Ancestry(steps.subList(1, steps.size())).label(bench, vectors, disk, next, near, threads)));
         return links;
     }
 }

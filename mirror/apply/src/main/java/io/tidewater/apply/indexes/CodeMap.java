@@ -8,6 +8,8 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 
 /**
  * The {@link Codes codes} that are looked for in a parent table, and what its first row with each has said: a label, or the code
@@ -44,6 +46,17 @@ final class CodeMap {
     /** How many have no answer. */
     int open() {
         return open.get();
+    }
+
+    /** The code must have been asked for. */
+    boolean isOpen(long code) {
+        return !isSet(answered, codes.placeOf(code));
+    }
+
+    LongStream openCodes() {
+        return IntStream.range(0, codes.size())
+                .filter(place -> !isSet(answered, place))
+                .mapToLong(codes::get);
     }
 
     long retainedBytes() {

@@ -8,6 +8,7 @@ import io.tidewater.table.vector.BytesVector;
 import io.tidewater.table.vector.ColumnVector;
 import io.tidewater.table.vector.LongVector;
 import java.security.SecureRandom;
+import java.util.Arrays;
 
 /** The {@link Labels#code codes} of a column that joins children to parents, with what tells apart two values of one code. */
 record Codes(ColumnVector values) {
@@ -44,17 +45,17 @@ record Codes(ColumnVector values) {
         };
     }
 
-    /** Ascending and without repeats, for those of the rows that are not NULL. */
-    long[] distinct(int[] rows) {
-        long[] codes = new long[rows.length];
+    /** Those of the rows that are not NULL, and do not repeat the one before. */
+    int[] heads(int[] rows) {
+        int[] heads = new int[rows.length];
         int count = 0;
         int last = -1;
         for (int row : rows) {
             if (!values.isNull(row) && (last < 0 || !same(row, last))) {
-                codes[count++] = code(row);
+                heads[count++] = row;
                 last = row;
             }
         }
-        return CodeSet.distinct(codes, count);
+        return Arrays.copyOf(heads, count);
     }
 }

@@ -2,6 +2,7 @@ package io.tidewater.apply.indexes;
 
 import io.tidewater.apply.jobs.JobKind;
 import io.tidewater.apply.jobs.JobRunner;
+import io.tidewater.apply.keys.KeyDisk;
 import io.tidewater.apply.work.Limits;
 import io.tidewater.apply.work.Pace;
 import io.tidewater.apply.work.Turn;
@@ -31,6 +32,7 @@ public final class IndexLane {
 
     private final Workbench bench;
     private final DeleteVectors vectors;
+    private final KeyDisk disk;
     private final Supplier<MirrorState> state;
     private final Turn turn;
 
@@ -38,9 +40,10 @@ public final class IndexLane {
     private final int threads;
 
     /** @param state the newest that the node knows */
-    public IndexLane(Workbench bench, DeleteVectors vectors, Supplier<MirrorState> state) {
+    public IndexLane(Workbench bench, DeleteVectors vectors, KeyDisk disk, Supplier<MirrorState> state) {
         this.bench = bench;
         this.vectors = vectors;
+        this.disk = disk;
         this.state = state;
         turn = new Turn(bench);
         threads = bench.limits().parallelism() * 3 / 2;
@@ -55,7 +58,8 @@ public final class IndexLane {
         }
         Limits limits = bench.limits();
         boolean isShare = job.kind() == JobKind.BUILD;
-        var means = new RunSorter.Means(threads, isShare ? limits.heldBytes(onCommitter) : limits.loadBytes(), isShare);
+        var means = new RunSorter.Means(
+                threads, isShare ? limits.heldBytes(onCommitter) : limits.loadBytes(), isShare, disk);
         try {
             return turn.take(() -> {
                         MirrorState now = state.get();
@@ -114,7 +118,7 @@ public final class IndexLane {
                                     .sort(
                                             some,
                                             new RunSorter.Means(
-                                                    threads, bench.limits().loadBytes(), true),
+                                                    threads, bench.limits().loadBytes(), true, disk),
                                             IndexSource.Watch.NONE)
                                     .run());
                 }));

@@ -1,5 +1,6 @@
 package io.tidewater.apply.indexes;
 
+import io.tidewater.apply.keys.KeyDisk;
 import io.tidewater.apply.work.Masks;
 import io.tidewater.apply.work.Workbench;
 import io.tidewater.table.page.Dictionaries;
@@ -72,7 +73,7 @@ public final class IndexRunWriter {
         long expected = others.stream()
                 .mapToLong(new Loads(bench.limits(), state.table(tableId).schema(), index)::bytes)
                 .sum();
-        Outcome rest = sort(others, new RunSorter.Means(1, expected, false), IndexSource.Watch.NONE);
+        Outcome rest = sort(others, new RunSorter.Means(1, expected, false, KeyDisk.NONE), IndexSource.Watch.NONE);
         return former.isEmpty() || rest.run.isEmpty()
                 ? rest
                 : Outcome.of(merge(
@@ -85,7 +86,11 @@ public final class IndexRunWriter {
 
     /** @param files in the order of their ids */
     Outcome sort(List<TargetFile> files, RunSorter.Means means, IndexSource.Watch watch) {
-        return new RunSorter(bench, new IndexSource(bench, vectors, state, tableId, index, watch), means, names)
+        return new RunSorter(
+                        bench,
+                        new IndexSource(bench, vectors, means.disk(), state, tableId, index, watch),
+                        means,
+                        names)
                 .write(files);
     }
 

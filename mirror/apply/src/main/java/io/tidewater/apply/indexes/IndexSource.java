@@ -1,5 +1,6 @@
 package io.tidewater.apply.indexes;
 
+import io.tidewater.apply.keys.KeyDisk;
 import io.tidewater.apply.work.Limits;
 import io.tidewater.apply.work.Workbench;
 import io.tidewater.table.parquet.RowGroup;
@@ -40,6 +41,7 @@ final class IndexSource {
 
     private final Workbench bench;
     private final DeleteVectors vectors;
+    private final KeyDisk disk;
     private final Watch watch;
     private final IndexDefinition index;
     private final Column indexed;
@@ -54,12 +56,14 @@ final class IndexSource {
     IndexSource(
             Workbench bench,
             DeleteVectors vectors,
+            KeyDisk disk,
             MirrorState state,
             int tableId,
             IndexDefinition index,
             Watch watch) {
         this.bench = bench;
         this.vectors = vectors;
+        this.disk = disk;
         this.watch = watch;
         this.index = index;
         TableSchema table = state.table(tableId).schema();
@@ -121,7 +125,7 @@ final class IndexSource {
         return files.stream()
                 .map(TargetFile::lineage)
                 .reduce(Lineage::join)
-                .map(written -> ancestry.label(bench, vectors, referred, written, threads));
+                .map(written -> ancestry.label(bench, vectors, disk, referred, written, threads));
     }
 
     private List<Long> read(List<Loads.Share> shares, List<Column> columns, Sink sink) {

@@ -54,9 +54,12 @@ public final class LargeBuilds {
         inOnePass = new OnePassBuilds(bench, committer, jobs);
     }
 
-    /** Any thread may ask. */
-    public boolean hasPostedJobs() {
-        return !posted.isEmpty() || inOnePass.hasPostedJobs();
+    /** The kinds of its jobs that the committer's own node should look for, the short ones first. Any thread may ask. */
+    public List<JobKind> kindsForCommitter() {
+        return Stream.concat(
+                        Stream.of(JobKind.INDEX).filter(_ -> !posted.isEmpty()),
+                        Stream.of(JobKind.BUILD).filter(_ -> inOnePass.needsCommitter()))
+                .toList();
     }
 
     public boolean isIdle() {

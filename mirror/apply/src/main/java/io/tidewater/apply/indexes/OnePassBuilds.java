@@ -25,6 +25,9 @@ import org.slf4j.LoggerFactory;
 final class OnePassBuilds {
     private static final Logger LOG = LoggerFactory.getLogger(OnePassBuilds.class);
 
+    /** So many need no help from the committer, which could take only a little of each share, and so leave many small runs. */
+    private static final int ENOUGH_STANDBYS = 3;
+
     private final Workbench bench;
     private final Committer committer;
     private final RunJobs jobs;
@@ -35,6 +38,7 @@ final class OnePassBuilds {
     private final List<Job> undivided = new ArrayList<>();
 
     private final List<OnePassBuild> builds = new ArrayList<>();
+    private volatile boolean needsCommitter;
 
     OnePassBuilds(Workbench bench, Committer committer, RunJobs jobs) {
         this.bench = bench;
@@ -44,8 +48,9 @@ final class OnePassBuilds {
         roll = new RollCall(bench, committer);
     }
 
-    boolean hasPostedJobs() {
-        return !posted.isEmpty();
+    /** Any thread may ask. */
+    boolean needsCommitter() {
+        return needsCommitter;
     }
 
     boolean isIdle() {
@@ -72,14 +77,16 @@ final class OnePassBuilds {
         publish();
         roll.expire();
         if (!undivided.isEmpty()) {
-            OptionalInt nodes = roll.nodes();
-            if (nodes.isPresent()) {
-                undivided.forEach(job -> builds.add(new OnePassBuild(bench.limits(), job, nodes.getAsInt())));
+            OptionalInt standbys = roll.standbys();
+            if (standbys.isPresent()) {
+                int nodes = standbys.getAsInt() + (standbys.getAsInt() < ENOUGH_STANDBYS ? 1 : 0);
+                undivided.forEach(job -> builds.add(new OnePassBuild(bench.limits(), job, nodes)));
                 undivided.clear();
                 builds.sort(Comparator.comparing(OnePassBuild::job, LargeBuilds.BY_URGENCY));
             }
         }
         post();
+        needsCommitter = !posted.isEmpty() && posted.claimed() < ENOUGH_STANDBYS;
     }
 
     private void receive(PostedJobs.Ended<Share> ended) {

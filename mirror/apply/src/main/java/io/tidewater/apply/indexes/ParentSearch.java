@@ -1,5 +1,6 @@
 package io.tidewater.apply.indexes;
 
+import io.tidewater.apply.keys.KeyDisk;
 import io.tidewater.apply.work.Workbench;
 import io.tidewater.table.metalog.Segment;
 import io.tidewater.table.parquet.ColumnStats;
@@ -23,8 +24,8 @@ import java.util.stream.Stream;
 
 /**
  * Looks for some codes in one ancestor's target files. Labels are hints, so its work is bounded. It first reads the rows that
- * were written nearest to the children. For the codes that it then lacks, it reads the row groups whose bounds allow them: all
- * such groups if the codes are many, and otherwise a few thousand at most.
+ * were written nearest to the children. If it then lacks many codes, it reads all row groups whose bounds allow them. Fewer are
+ * looked up by key, or else, if they are numbers, in a few thousand row groups at most.
  */
 final class ParentSearch {
     private static final int NEAR_PARENTS_PER_CODE = 32;
@@ -36,6 +37,10 @@ final class ParentSearch {
     private static final int FAR_SLICES = 32;
 
     private static final int FAR_GROUPS_PER_CODE = 32;
+
+    /** Each may take a few requests. */
+    private static final int MOST_LOOKED_UP = 1 << 16;
+
     private static final int FILES_AT_ONCE = 8;
 
     /** So many codes are worth reading one more near file at once, although the others may answer them all. */
@@ -43,7 +48,9 @@ final class ParentSearch {
 
     private final Workbench bench;
     private final DeleteVectors vectors;
+    private final KeyDisk disk;
     private final Ancestry.Step step;
+    private final Referred referred;
     private final CodeMap wanted;
     private final Predicate<ColumnStats> mayBeReferred;
     private final int threads;
@@ -55,13 +62,16 @@ final class ParentSearch {
     ParentSearch(
             Workbench bench,
             DeleteVectors vectors,
+            KeyDisk disk,
             Ancestry.Step step,
             Referred referred,
             Optional<Referred> found,
             int threads) {
         this.bench = bench;
         this.vectors = vectors;
+        this.disk = disk;
         this.step = step;
+        this.referred = referred;
         this.found = found;
         this.threads = threads;
         wanted = new CodeMap(
@@ -81,11 +91,21 @@ final class ParentSearch {
                 .sorted(Comparator.comparingLong(file -> distance(file.lineage(), near)))
                 .toList());
         long rows = rest.stream().mapToLong(file -> file.file().rows()).sum();
+        boolean areMany = rows <= (long) FAR_PARENTS_PER_CODE * wanted.open();
+        if (!areMany && KeyedParents.serves(step)) {
+            new KeyedParents(bench, vectors, disk, step)
+                    .find(
+                            referred.openIn(wanted, MOST_LOOKED_UP),
+                            (group, parents) -> consult(
+                                    group,
+                                    parents,
+                                    IntStream.range(0, parents.size()).toArray()));
+            return;
+        }
         long forFew = Math.min(
                 FAR_SLICES * bench.limits().sliceRows(),
                 (long) FAR_GROUPS_PER_CODE * ParquetWriter.ROW_GROUP_ROWS * wanted.open());
-        rowsLeft.set(
-                rows <= (long) FAR_PARENTS_PER_CODE * wanted.open() ? Long.MAX_VALUE : hasOrderedCodes() ? forFew : 0);
+        rowsLeft.set(areMany ? Long.MAX_VALUE : hasOrderedCodes() ? forFew : 0);
         // Most rows never change, and files of inserts have the tighter bounds.
         readFar(rest.stream()
                 .sorted(Comparator.comparing(file -> file.lineage().kind() != Segment.Kind.INSERTS))

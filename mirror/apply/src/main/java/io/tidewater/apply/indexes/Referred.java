@@ -3,13 +3,16 @@ package io.tidewater.apply.indexes;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Comparators;
+import io.tidewater.apply.work.Limits;
 import io.tidewater.apply.work.Workbench;
 import io.tidewater.table.parquet.ColumnStats;
 import io.tidewater.table.schema.ColumnType;
 import io.tidewater.table.schema.Value;
 import io.tidewater.table.schema.ValueOrder;
+import io.tidewater.table.vector.BytesVector;
 import io.tidewater.table.vector.ColumnVector;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -17,21 +20,37 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 
 /** The values by which some children refer to their parents. Many threads may add at once. */
 final class Referred {
     private final List<long[]> pieces = new ArrayList<>();
     private final List<ColumnStats> ranges = new ArrayList<>();
+    private final List<ColumnVector> strings = new ArrayList<>();
     private long count;
+
+    /** For strings. Where they are more, their parents are soon found by reading all. */
+    private long room;
+
+    Referred(Limits limits) {
+        room = limits.sortedBytes();
+    }
 
     /** @param range holds the values of these rows */
     void add(ColumnVector values, int[] rows, ColumnStats range) {
-        long[] codes = new Codes(values).distinct(rows);
+        var all = new Codes(values);
+        int[] heads = all.heads(rows);
+        long[] codes =
+                CodeSet.distinct(Arrays.stream(heads).mapToLong(all::code).toArray(), heads.length);
         synchronized (this) {
             if (codes.length > 0) {
                 pieces.add(codes);
                 ranges.add(range);
                 count += codes.length;
+                if (room > 0 && values instanceof BytesVector) {
+                    strings.add(values.take(heads));
+                    room -= strings.getLast().retainedBytes();
+                }
             }
         }
     }
@@ -39,6 +58,23 @@ final class Referred {
     /** Some count more than once. */
     synchronized long count() {
         return count;
+    }
+
+    /** Up to so many of those that have no answer, as far as it has kept them. */
+    List<Value> openIn(CodeMap answers, int most) {
+        if (strings.isEmpty()) {
+            return answers.openCodes()
+                    .limit(most)
+                    .<Value>mapToObj(Value.OfLong::new)
+                    .toList();
+        }
+        return strings.stream()
+                .flatMap(some -> IntStream.range(0, some.size())
+                        .filter(row -> answers.isOpen(new Codes(some).code(row)))
+                        .mapToObj(row -> requireNonNull(some.value(row))))
+                .distinct()
+                .limit(most)
+                .toList();
     }
 
     /** It can be asked once. */

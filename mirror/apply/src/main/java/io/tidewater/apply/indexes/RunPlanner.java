@@ -11,6 +11,7 @@ import io.tidewater.table.state.Labels;
 import io.tidewater.table.state.MirrorState;
 import io.tidewater.table.state.TableState;
 import io.tidewater.table.state.TargetFile;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -23,7 +24,8 @@ import java.util.stream.Stream;
 /**
  * Chooses the runs that one index needs next. Each run is kept larger than all smaller ones together, so an index has one for
  * each doubling at most, and an entry is written about as often. Runs of the size of one full merge double three times at once.
- * A first build leaves a large run or two for each node. Those of an index by tenant stay, and others are then merged.
+ * A first build leaves a run or two for each node. Those of an index by value are then merged. Those by tenant rest for a day, and
+ * never grow beyond what one node builds, since the purge has them built again.
  */
 final class RunPlanner {
     /** Most urgent first. */
@@ -100,7 +102,10 @@ final class RunPlanner {
     private static final int FEW_LOADS = 2;
 
     /** So many large runs by tenant stay as they are. Each costs a query about a microsecond, and a merge has every node fetch it again. */
-    private static final int MOST_LARGE_BY_TENANT = 16;
+    private static final int MOST_LARGE_BY_TENANT = 32;
+
+    /** Query nodes have just fetched a new run by tenant, and would have to fetch what it is merged into. */
+    private static final Duration REST = Duration.ofDays(1);
 
     private record Sized(IndexRun run, List<TargetFile> files, long bytes) {}
 
@@ -194,10 +199,15 @@ final class RunPlanner {
         boolean awaitsMore = runs.size() < most && isCatchingUp(runs);
         int ripe = 0;
         long smaller = 0;
+        long stored = 0;
         for (int i = 0;
                 i < Math.min(most, runs.size())
                         && smaller + runs.get(i).bytes <= (awaitsMore ? limits.loadBytes() : fullMergeBytes());
                 i++) {
+            stored += OnePassBuild.storedBytes(runs.get(i).files);
+            if (index.definition().byTenant() && stored > limits.shareBytes(false)) {
+                break;
+            }
             ripe = i > 0 && runs.get(i).bytes <= smaller * NEARLY ? i + 1 : ripe;
             smaller += runs.get(i).bytes;
         }
@@ -270,7 +280,11 @@ final class RunPlanner {
     }
 
     private boolean isLarge(Sized run) {
-        return index.definition().byTenant() ? !isFew(run.bytes) : run.bytes > fullMergeBytes() / 2;
+        if (!index.definition().byTenant() || isFew(run.bytes)) {
+            return run.bytes > fullMergeBytes() / 2;
+        }
+        return OnePassBuild.storedBytes(run.files) > limits.shareBytes(false) / 2
+                || (MOST_LARGE_BY_TENANT * run.run.entries() >= table.liveRows() && purge.isYounger(run.run, REST));
     }
 
     private long fullMergeBytes() {

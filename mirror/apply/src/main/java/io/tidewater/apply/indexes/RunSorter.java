@@ -2,6 +2,7 @@ package io.tidewater.apply.indexes;
 
 import static java.util.Objects.requireNonNull;
 
+import io.tidewater.apply.keys.KeyDisk;
 import io.tidewater.apply.work.Outputs;
 import io.tidewater.apply.work.Workbench;
 import io.tidewater.table.page.EncodedPage;
@@ -34,8 +35,9 @@ final class RunSorter {
      *
      * @param heldBytes the heap for packed entries and their labels
      * @param mayEndEarly whether the run covers only its first files once that is full
+     * @param disk has the keys of parents
      */
-    record Means(int threads, long heldBytes, boolean mayEndEarly) {}
+    record Means(int threads, long heldBytes, boolean mayEndEarly, KeyDisk disk) {}
 
     /** A page of a tenant's own with so many rows is stored as it was packed. */
     private static final int FINISHED_PAGE_ROWS = 6144;
@@ -90,7 +92,7 @@ final class RunSorter {
     /** Finds the labels for the children in some first files, and returns how many those are. */
     private int label(List<List<Loads.Share>> shares, List<TargetFile> files, int threads) {
         var claims = new FileClaims(shares, files.size());
-        var referred = new Referred();
+        var referred = new Referred(bench.limits());
         long mostCodes = means.heldBytes / 2 / source.ancestry().bytesPerCode();
         inTurn(claims, Collections.nCopies(threads, referred), _ -> {
             for (List<Loads.Share> some = claims.take(); !some.isEmpty(); some = claims.take()) {

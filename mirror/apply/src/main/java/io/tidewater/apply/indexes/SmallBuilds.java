@@ -3,6 +3,7 @@ package io.tidewater.apply.indexes;
 import io.tidewater.apply.commit.Committer;
 import io.tidewater.apply.commit.Staging;
 import io.tidewater.apply.indexes.RunPlanner.Job;
+import io.tidewater.apply.keys.KeyDisk;
 import io.tidewater.apply.work.Workbench;
 import io.tidewater.table.codec.CorruptDataException;
 import io.tidewater.table.parquet.MissingFileException;
@@ -25,12 +26,14 @@ public final class SmallBuilds {
     private final Workbench bench;
     private final Committer committer;
     private final DeleteVectors vectors;
+    private final KeyDisk disk;
     private final RunJobs jobs;
 
-    public SmallBuilds(Workbench bench, Committer committer, DeleteVectors vectors, RunJobs jobs) {
+    public SmallBuilds(Workbench bench, Committer committer, DeleteVectors vectors, KeyDisk disk, RunJobs jobs) {
         this.bench = bench;
         this.committer = committer;
         this.vectors = vectors;
+        this.disk = disk;
         this.jobs = jobs;
     }
 
@@ -86,7 +89,7 @@ public final class SmallBuilds {
                             vectors,
                             state,
                             staging::nextKey,
-                            new RunSorter.Means(1, bench.limits().sortedBytes(), false),
+                            new RunSorter.Means(1, bench.limits().sortedBytes(), false, disk),
                             IndexSource.Watch.NONE);
         } catch (MissingFileException | CorruptDataException e) {
             var failure = IndexTask.Unreadable.by(e);

@@ -29,8 +29,8 @@ public final class RollCall {
         board = new JobBoard(bench);
     }
 
-    /** With the committer's own. Empty until the others have had time to answer. */
-    public OptionalInt nodes() {
+    /** Empty until they have had time to answer. */
+    public OptionalInt standbys() {
         if (call.isEmpty()) {
             Staging staging = committer.staging();
             call = Optional.of(new Call(
@@ -41,7 +41,7 @@ public final class RollCall {
         }
         Call current = call.orElseThrow();
         return current.answered.isDue()
-                ? OptionalInt.of(1 + board.answers(current.staging.owner()).size())
+                ? OptionalInt.of(board.answers(current.staging.owner()).size())
                 : OptionalInt.empty();
     }
 

@@ -79,12 +79,16 @@ public final class KeyCache {
     private final LongAdder groupsRead = new LongAdder();
 
     public KeyCache(Workbench bench, KeyDisk disk) {
+        this(bench, disk, bench.limits().keyCacheBytes());
+    }
+
+    public KeyCache(Workbench bench, KeyDisk disk, long bytes) {
         this.disk = disk;
         this.bench = bench;
         this.decoder = new KeyReader(bench);
         this.cache = Caffeine.newBuilder()
                 .executor(Runnable::run)
-                .maximumWeight(bench.limits().keyCacheBytes())
+                .maximumWeight(bytes)
                 .weigher((Name _, Held held) -> (int) Math.min(Integer.MAX_VALUE, 200 + inRegions(held.bytes())))
                 .build();
     }

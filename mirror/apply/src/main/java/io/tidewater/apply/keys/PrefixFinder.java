@@ -24,13 +24,13 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.IntToLongFunction;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,6 +38,9 @@ import org.jspecify.annotations.Nullable;
  * delete those rows, so after a round that did they are in the caches.
  */
 public final class PrefixFinder {
+    /** A live row whose key starts with the prefix. */
+    public record LiveRow(Value prefix, long fileId, int row) {}
+
     /** Consecutive rows of a file whose keys start with the prefix at this place. */
     private record Hit(int prefix, long fileId, int row, int count) {}
 
@@ -72,7 +75,12 @@ public final class PrefixFinder {
     }
 
     public Set<Value> live(FileDirectory directory, DeleteVectors vectors) {
-        Set<Value> live = new HashSet<>();
+        return liveRows(directory, vectors).stream().map(LiveRow::prefix).collect(Collectors.toSet());
+    }
+
+    /** At least one for each prefix that has any. */
+    public List<LiveRow> liveRows(FileDirectory directory, DeleteVectors vectors) {
+        List<LiveRow> live = new ArrayList<>();
         List<TargetFile> candidates = directory
                 .candidates(files, this::mayOverlap)
                 .filter(file -> mayOverlap(file.file().keys()))
@@ -105,7 +113,7 @@ public final class PrefixFinder {
         return live;
     }
 
-    private void addLive(List<List<Hit>> found, DeleteVectors vectors, Set<Value> live) {
+    private void addLive(List<List<Hit>> found, DeleteVectors vectors, List<LiveRow> live) {
         // A key run outlives some of its files.
         List<Hit> hits = found.stream()
                 .flatMap(List::stream)
@@ -120,8 +128,9 @@ public final class PrefixFinder {
                         .map(id -> requireNonNull(files.get(id)))
                         .toList());
         for (Hit hit : hits) {
-            if (requireNonNull(masks.get(hit.fileId)).count(hit.row, hit.row + hit.count) < hit.count) {
-                live.add(values.get(hit.prefix));
+            long first = requireNonNull(masks.get(hit.fileId)).bitmap().nextAbsentValue(hit.row);
+            if (first < (long) hit.row + hit.count) {
+                live.add(new LiveRow(values.get(hit.prefix), hit.fileId, (int) first));
             }
         }
     }
