@@ -34,20 +34,25 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
-/** Loads and merges are cut by the bounds of pages, which say least about NaN, the two zeros and long strings. */
+/**
+ * Builds and merges are cut by the bounds of pages, which say least about NaN, the two zeros and long strings. By tenant, they also
+ * hold NULL, and large tenants' parts leave early.
+ */
 class DividedMergesTest {
     private static final int ROWS = 600;
     private static final double[] ODD_NUMBERS = {Double.NaN, 0.0, -0.0, Double.POSITIVE_INFINITY};
 
     static IntStream seeds() {
-        return IntStream.range(0, 16);
+        return IntStream.range(0, 32);
     }
 
     @ParameterizedTest
     @MethodSource("seeds")
     void everyLiveRowHasOneEntryAndTheValuesAreSorted(int seed) {
         var random = new SplittableRandom(seed);
-        Kind kind = List.of(Kind.BIGINT, Kind.DOUBLE, Kind.TEXT, Kind.BYTEA).get(seed % 4);
+        boolean byTenant = seed >= 16;
+        Kind kind = List.of(Kind.BIGINT, byTenant ? Kind.INTEGER : Kind.DOUBLE, Kind.TEXT, Kind.BYTEA)
+                .get(seed % 4);
         var indexed = new Column(2, "v", ColumnType.of(kind), true);
         var time = new Column(3, "at", ColumnType.of(Kind.TIMESTAMPTZ), true);
         var table = new TableSchema(
@@ -69,7 +74,8 @@ class DividedMergesTest {
                         100,
                         16,
                         512),
-                Duration.ofMinutes(1));
+                Duration.ofMinutes(1),
+                100);
         mirror.batches.define(List.of(table));
         if (random.nextBoolean()) {
             mirror.duties.remove(Duty.COMPACT_TABLES);
@@ -81,7 +87,8 @@ class DividedMergesTest {
                     .filter(id -> id >= known || random.nextInt(20) == 0)
                     .toArray();
             VectorBuilder values = VectorBuilder.of(indexed.type(), ids.length);
-            Arrays.stream(ids).forEach(_ -> values.addValue(draw(kind, random)));
+            Arrays.stream(ids)
+                    .forEach(_ -> values.addValue(byTenant && random.nextInt(9) == 0 ? null : draw(kind, random)));
             int[] operations = Arrays.stream(ids)
                     .mapToInt(id -> (id < known ? Operation.UPDATE : Operation.INSERT).ordinal())
                     .toArray();
@@ -99,25 +106,30 @@ class DividedMergesTest {
                 IndexRequests.send(
                         mirror.clock,
                         mirror.objects,
-                        IndexRequest.create(1, indexed.id(), List.of()).orderedBy(time.id()));
+                        (byTenant
+                                        ? IndexRequest.want(1, indexed.id(), List.of())
+                                        : IndexRequest.create(1, indexed.id(), List.of()))
+                                .orderedBy(time.id()));
             }
             mirror.round();
         }
 
         TableState state = mirror.state().table(1);
         TableIndex index = state.indexes().firstEntry().getValue();
+        assertThat(index.definition().byTenant()).isEqualTo(byTenant);
+        Column sorted = index.definition().sortColumn(table);
         assertThat(index.uncovered(state)).isEmpty();
         assertThat(mirror.liveEntries(state, index).stream().map(RowDigest::of).reduce(RowDigest::plus))
                 .isEqualTo(mirror.read(table).stream().map(RowDigest::of).reduce(RowDigest::plus));
         for (IndexRun run : index.runs().values()) {
-            assertThat(mirror.pages(run, run.parts(), List.of(indexed)).stream()
+            assertThat(mirror.pages(run, run.parts(), List.of(sorted)).stream()
                             .flatMap(page -> IntStream.range(0, page.size())
                                     .mapToObj(
                                             row -> requireNonNull(page.column(0).value(row))))
                             .toList())
-                    .isSortedAccordingTo(ValueOrder.of(indexed.type()));
-            var order = new KeyEncoding(List.of(indexed, time), List.of(indexed.id(), time.id()));
-            assertThat(mirror.pages(run, run.parts(), List.of(indexed, time)))
+                    .isSortedAccordingTo(ValueOrder.of(sorted.type()));
+            var order = new KeyEncoding(List.of(sorted, time), List.of(sorted.id(), time.id()));
+            assertThat(mirror.pages(run, run.parts(), List.of(sorted, time)))
                     .allSatisfy(
                             page -> assertThat(KeyOrder.sort(order.keys(page))).isSorted());
         }

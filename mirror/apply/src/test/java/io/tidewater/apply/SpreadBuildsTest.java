@@ -124,6 +124,44 @@ class SpreadBuildsTest {
     }
 
     @Test
+    void theRunsOfAFirstBuildAreMergedAfterADay() {
+        var one = new Standby("one");
+        var other = new Standby("other");
+        runUntil(this::isCovered, one, other);
+        letDaysPass(2);
+        runUntil(() -> index().runs().size() == 1, one, other);
+
+        assertEachTaskLiesUnderItsTenant(IntStream.range(0, TASK_COUNT));
+    }
+
+    @Test
+    void threeStandbysNeedNoHelpFromTheCommitter() {
+        Standby[] standbys = Stream.of("one", "two", "three").map(Standby::new).toArray(Standby[]::new);
+        runUntil(this::isCovered, standbys);
+
+        assertThat(index().runs()).hasSize(3);
+        assertThat(standbys).allMatch(standby -> standby.jobsDone() == 1);
+    }
+
+    @Test
+    void filesThatGoDuringABuildAreLeftOut() {
+        var standby = new Standby("standby");
+        standby.store.once(
+                Verb.GET,
+                "tables/",
+                () -> {
+                    write(TASKS, Operation.DELETE, IntStream.range(FILE_ROWS, TASK_COUNT - FILE_ROWS), _ -> 0);
+                    standby.worker.step(Duty.LEAD);
+                },
+                Fault.NONE);
+        runUntil(this::isCovered, standby);
+
+        assertThat(entriesWritten()).isLessThanOrEqualTo(2L * 2 * FILE_ROWS);
+        assertEachTaskLiesUnderItsTenant(
+                IntStream.concat(IntStream.range(0, FILE_ROWS), IntStream.range(TASK_COUNT - FILE_ROWS, TASK_COUNT)));
+    }
+
+    @Test
     void aLargeTenantsPartsLeaveEarlyAndTakeTheirPlacesAmongTheOthers() {
         var standby = new Standby("standby");
         runUntil(this::isCovered, standby);

@@ -1,5 +1,6 @@
 package io.tidewater.table.page;
 
+import com.google.common.primitives.Ints;
 import io.tidewater.table.codec.Words;
 import java.util.Arrays;
 import java.util.Map;
@@ -21,6 +22,7 @@ final class ColumnCoder {
     /** For the codes of each table that rows have come in, those of the dictionary plus one, or zero. */
     private final Map<StringTable, int[]> translations = new WeakHashMap<>();
 
+    private int[] brought = {};
     private long rowsToSkip;
 
     ColumnCoder(StringTable dictionary) {
@@ -30,19 +32,9 @@ final class ColumnCoder {
     /** Decides for all rows together whether their new strings get codes. */
     void learn(ColumnBuffer column) {
         StringTable source = column.table();
-        if (source != null && !source.equals(dictionary) && bringsAny(column, translationOf(source))) {
-            var _ = code(column, new long[column.size()]);
+        if (source != null && !source.equals(dictionary)) {
+            var _ = admit(column, column.codes(), source, translationOf(source));
         }
-    }
-
-    private static boolean bringsAny(ColumnBuffer column, int[] known) {
-        int[] codes = column.codes();
-        for (int row = 0; row < column.size(); row++) {
-            if (known[codes[row]] == 0 && !column.isNull(row)) {
-                return true;
-            }
-        }
-        return false;
     }
 
     private int[] translationOf(StringTable source) {
@@ -57,25 +49,25 @@ final class ColumnCoder {
     /** Gives each row that is not NULL its code, or returns false. */
     boolean code(ColumnBuffer column, long[] codes) {
         StringTable source = column.table();
-        if (source != null) {
+        if (dictionary.equals(source)) {
             int[] given = column.codes();
-            if (!source.equals(dictionary) && translateKnown(given, column.size(), translationOf(source), codes)) {
-                return true;
-            }
             for (int row = 0; row < column.size(); row++) {
                 codes[row] = given[row];
             }
-            if (source.equals(dictionary)) {
-                return true;
-            }
-            return translate(column, source, translationOf(source), codes);
+            return true;
+        }
+        if (source != null) {
+            return translate(column, column.codes(), source, translationOf(source), codes);
         }
         if (rowsToSkip > 0) {
             rowsToSkip -= column.size();
             return false;
         }
         StringTable own = Dictionaries.newTable();
-        boolean coded = intern(column, own, codes) && translate(column, own, new int[own.size()], codes);
+        int[] given = new int[column.size()];
+        boolean coded = intern(column, own, given)
+                && own.size() > 0
+                && translate(column, given, own, new int[own.size()], codes);
         rowsToSkip = coded || own.size() < FEW_STRETCHES ? 0 : (long) PATIENCE * column.size();
         return coded;
     }
@@ -91,7 +83,7 @@ final class ColumnCoder {
         return signs >= 0;
     }
 
-    private static boolean intern(ColumnBuffer column, StringTable into, long[] codes) {
+    private static boolean intern(ColumnBuffer column, StringTable into, int[] codes) {
         byte[] data = column.data();
         for (int row = 0, last = -1; row < column.size(); row++) {
             if (!column.isNull(row)) {
@@ -110,39 +102,46 @@ final class ColumnCoder {
         return true;
     }
 
-    private boolean translate(ColumnBuffer column, StringTable source, int[] known, long[] codes) {
+    private boolean translate(ColumnBuffer column, int[] given, StringTable source, int[] known, long[] codes) {
+        if (translateKnown(given, column.size(), known, codes)) {
+            return true;
+        }
+        boolean coded = admit(column, given, source, known);
+        // Only NULL rows can be left without a code.
+        var _ = coded && translateKnown(given, column.size(), known, codes);
+        return coded;
+    }
+
+    /** Adds the rows' new strings to the dictionary and to the known ones, unless they are too many. */
+    private boolean admit(ColumnBuffer column, int[] given, StringTable source, int[] known) {
         StringTable.Storage entries = source.storage();
+        int[] offsets = entries.offsets();
         int stretches = 0;
-        int brought = 0;
+        int count = 0;
         long broughtBytes = 0;
         for (int row = 0, last = -1; row < column.size(); row++) {
-            int code = (int) codes[row];
-            if (code != last && !column.isNull(row)) {
+            int code = given[row];
+            if (!column.isNull(row)) {
+                stretches += code == last ? 0 : 1;
                 last = code;
-                stretches++;
                 if (known[code] == 0) {
-                    int length = entries.offsets()[code + 1] - entries.offsets()[code];
-                    int found = dictionary.find(entries.data(), entries.offsets()[code], length);
+                    int found = dictionary.find(entries.data(), offsets[code], offsets[code + 1] - offsets[code]);
                     known[code] = found == StringTable.NONE ? NEW : found + 1;
-                    brought += found == StringTable.NONE ? 1 : 0;
-                    broughtBytes += found == StringTable.NONE ? length : 0;
+                    if (found == StringTable.NONE) {
+                        brought = Ints.ensureCapacity(brought, count + 1, count);
+                        brought[count++] = code;
+                        broughtBytes += offsets[code + 1] - offsets[code];
+                    }
                 }
             }
         }
-        boolean coded = stretches > 0 && 4L * brought <= 3L * stretches && dictionary.hasRoom(brought, broughtBytes);
-        for (int row = 0; row < column.size(); row++) {
-            int code = (int) codes[row];
-            if (!column.isNull(row)) {
-                if (known[code] == NEW) {
-                    int start = entries.offsets()[code];
-                    // Another thread may have taken the last room.
-                    known[code] = coded
-                            ? 1 + dictionary.intern(entries.data(), start, entries.offsets()[code + 1] - start)
-                            : 0;
-                    coded = known[code] != 0;
-                }
-                codes[row] = known[code] - 1L;
-            }
+        boolean coded = stretches > 0 && 4L * count <= 3L * stretches && dictionary.hasRoom(count, broughtBytes);
+        for (int i = 0; i < count; i++) {
+            int code = brought[i];
+            // Another thread may have taken the last room.
+            known[code] =
+                    coded ? 1 + dictionary.intern(entries.data(), offsets[code], offsets[code + 1] - offsets[code]) : 0;
+            coded = known[code] != 0;
         }
         return coded;
     }
