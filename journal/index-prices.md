@@ -18,4 +18,5 @@ A column that has been searched for 32 different values pays at once, since each
 
 An index by tenant serves no ranges, and one column has one index. So a prefix asks only for a column whose values are nearly unique.
 
-`IndexIT` shows on 1.2M rows that a prefix and a join each get their index and use it. None of this has run at the full size.
+`IndexIT` shows on 1.2M rows that a prefix and a join each get their index and use it. On `bench portal --model 128`, the tenants' three indexes were defined in the first 20 s and that on `tracking_code` after 58 s, and none on `sku`.
+Only line items are large there. None of this has run at the full size.

@@ -23,12 +23,12 @@ All figures are from `StraysBenchmark`, which steps the real committer over a st
 The disk won. It costs 0.085 cores, and a third of a second in a round in which the larger child table is applied beside it. The array would save those and take a ninth of the heap, on each standby too.
 The keys' disk and its stocking were there already, so standbys take over warm. Stocking the column took 15 s of CPU. Until then a round takes 2.5 s longer, of 10.
 
-These were compared on paper:
+These were compared only on paper:
 
 | option | why not |
 |---|---|
 | Search each replaced parent's links, and never read old rows | 740 pages of links a second with integer keys. With UUIDs it is all links of all runs in each round. |
-| A round that also replaces all of a parent's children needs no old tenant | It suits only applications that rewrite every line with its order. The proof below would run for 17 times as many keys, which costs more than the column. |
+| A round that also replaces all of a parent's children needs no old tenant | It suits only applications that rewrite every line with its order. The proof below would run for 17 times as many keys, which by its figures costs about as much as the column. |
 | Check after the round, and let readers search links for whatever is unchecked | Readers would need the changes since the last check, beside the tail, and every amended parent would cost a request. |
 | Have the source say which columns changed | PostgreSQL does so only with `REPLICA IDENTITY FULL`. |
 
@@ -47,6 +47,7 @@ These were compared on paper:
 What apply's deletes prove by themselves is too little: they say that some children went, and not that none is left in another file. A foreign key proves nothing either, since a session can switch it off.
 
 Otherwise the parent is doubted, and a duty of its own searches links and then entries. **That is the weak case.** Pages have no bounds on a UUID or text, so it reads all pages of each tenant that has lost a parent, which for a few large tenants is most of the index.
+After those runs it came to decode only the join column of a page that has no sought parent. That was not timed, and fetches as much.
 It therefore rests twenty times as long as it has searched, up to five minutes, or until a quarter of the doubts' room is taken. A doubted parent that is gone costs readers nothing.
 At the full size and 500 deletes a second, such a schema would outrun it, and its runs would not be vouched for. Bounds on the first eight bytes of the join column would mend that. Neither was tried.
 
@@ -63,5 +64,7 @@ A pair may be needless: a task that moves between two projects of one tenant is 
 
 `StraysModelTest` compares every version with plain maps, while duties overtake each other in the midst of their reads. The simulation does so under faults, on random schemas.
 
-Nine rules were each taken out, and random histories ran for 100 s. Seven were missed within 14 histories. The other two guard races that no history reached:
-labels that are older than the rows of their run, and doubts that are dropped and raised again during one search.
+Nine rules were each taken out, and random histories ran for 100 s. For seven, a check failed within 14 histories. The other two guard races that no history reached.
+Labels that are older than the rows of their run now have a test of their own. Doubts that are dropped and raised again during one search have none.
+
+On `bench portal --model 128`, with a first build of 78M entries and then 25 s of writes, samples twice a second showed no stray and no run that was not vouched for. Nothing larger has run.

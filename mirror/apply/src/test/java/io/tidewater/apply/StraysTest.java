@@ -7,17 +7,23 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.apply.Lineages.Shape;
 import io.tidewater.apply.keys.KeyDisk;
+import io.tidewater.apply.strays.StrayBook;
 import io.tidewater.apply.work.Limits;
 import io.tidewater.table.schema.ColumnType.Kind;
+import io.tidewater.table.state.Change;
 import io.tidewater.table.state.IndexRun;
 import io.tidewater.table.state.Labels;
+import io.tidewater.table.state.MirrorState;
 import io.tidewater.table.state.Strays;
+import io.tidewater.table.state.TableIndex;
 import io.tidewater.table.state.VersionReader;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -222,6 +228,31 @@ class StraysTest {
         assertThat(mirror.base.state().applied().position())
                 .isEqualTo(mirror.base.batches.last().through());
         assertThat(strays(TASKS).vouchesForAny()).isFalse();
+    }
+
+    /** A standby that lags may label a compaction's files so. The parent may have gone unrecorded before its children came. */
+    @Test
+    void aRunWhoseLabelsAreOlderThanItsRowsIsNotVouchedFor() {
+        load(Kind.BIGINT, Shape.OWN_ID);
+        var book = new StrayBook(LIMITS);
+        MirrorState earlier = mirror.base.state();
+        TableIndex index = mirror.index(TASKS);
+        IndexRun any = index.runs().firstEntry().getValue();
+        book.amend(earlier, List.of(new Change.IndexRunAdded(TASKS, index.id(), any)));
+        mirror.put(TASKS, COUNT, 7);
+        mirror.rounds(1);
+        MirrorState later = mirror.base.state();
+        List<Long> files = List.of(later.table(TASKS).files().lastKey());
+        Function<MirrorState, List<Change>> labelledIn = state -> book.amend(
+                later,
+                List.of(new Change.IndexRunAdded(
+                        TASKS,
+                        index.id(),
+                        new IndexRun(files, any.parts(), any.links(), IndexRun.Labelled.in(state), true, Map.of()))));
+
+        Change vouched = new Change.StraysEdited(TASKS, index.id(), new Strays.Vouched(files.getFirst()));
+        assertThat(labelledIn.apply(earlier)).doesNotContain(vouched);
+        assertThat(labelledIn.apply(later)).contains(vouched);
     }
 
     private String parentsObject() {
