@@ -3,6 +3,7 @@ package io.tidewater.follow;
 import io.tidewater.base.HeapShare;
 import io.tidewater.base.NodeContext;
 import io.tidewater.base.Settings;
+import io.tidewater.scan.index.PageFolder;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -56,7 +57,7 @@ public record FollowerOptions(
                 .filter(node -> node.host().equals(context.self().host()))
                 .count();
         try (Stream<Path> files = Files.walk(Files.createDirectories(directory))) {
-            long left = files.mapToLong(file -> file.toFile().length()).sum();
+            long left = files.mapToLong(PageFolder::bytesTakenBy).sum();
             return (Files.getFileStore(directory).getUsableSpace() + left) * 2 / 3 / Math.max(1, neighbours);
         } catch (IOException e) {
             throw new UncheckedIOException("Cannot use the folder " + directory, e);

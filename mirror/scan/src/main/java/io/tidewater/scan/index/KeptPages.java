@@ -9,8 +9,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The pages of one part that a node keeps, each at its own offset, and after them a bit for each that says so. Nothing is synced:
- * a page that a crash has lost fails its checksums, and is fetched again.
+ * The pages of one part that a node keeps, each at its own offset, then a bit for each that says so, and last their
+ * bytes in all. Nothing is synced: a page that a crash has lost fails its checksums, and is fetched again.
  */
 final class KeptPages {
     private static final Logger LOG = LoggerFactory.getLogger(KeptPages.class);
@@ -35,7 +35,7 @@ final class KeptPages {
 
     /** The length of a file that has all pages. */
     static int lengthFor(Directory directory) {
-        return directory.offset(directory.pageCount()) + Long.BYTES * wordsFor(directory);
+        return directory.offset(directory.pageCount()) + Long.BYTES * (wordsFor(directory) + 1);
     }
 
     private static int wordsFor(Directory directory) {
@@ -80,11 +80,11 @@ final class KeptPages {
 
     /** Lets a later process find the pages that have been added. */
     synchronized void note() throws IOException {
-        var marks = ByteBuffer.allocate(Long.BYTES * present.length());
+        var marks = ByteBuffer.allocate(Long.BYTES * (present.length() + 1));
         for (int word = 0; word < present.length(); word++) {
             marks.putLong(present.get(word));
         }
-        file.write(end(), marks.array(), 0, marks.capacity());
+        file.write(end(), marks.putLong(bytes).array(), 0, marks.capacity());
     }
 
     /** For the page at an offset, if its bytes are not what they should be. */

@@ -4,9 +4,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.hash.Hashing;
 import com.google.common.io.MoreFiles;
+import io.tidewater.scan.cache.Storage;
 import io.tidewater.table.page.Directory;
 import io.tidewater.table.parquet.DataFile;
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
@@ -20,7 +22,7 @@ import org.slf4j.LoggerFactory;
  * The files of {@link KeptPages}, which outlive the process. Another mirror, or a restored bucket, gives the same names to other
  * objects. So a file's name has its part's name, the fingerprint of that part's bytes, and a number that tells it from other copies.
  */
-final class PageFolder {
+public final class PageFolder {
     private static final Logger LOG = LoggerFactory.getLogger(PageFolder.class);
 
     private final Path folder;
@@ -32,6 +34,21 @@ final class PageFolder {
     PageFolder(Path folder, long firstNumber) {
         this.folder = folder;
         created = firstNumber;
+    }
+
+    /** The room that a file of a node's cache takes. One of pages has holes, and so says itself. */
+    public static long bytesTakenBy(Path file) {
+        long length = file.toFile().length();
+        if (!Storage.PAGE_FOLDER.equals(file.toFile().getParentFile().getName()) || length < Long.BYTES) {
+            return length;
+        }
+        try (var in = new RandomAccessFile(file.toFile(), "r")) {
+            in.seek(length - Long.BYTES);
+            long said = in.readLong();
+            return said >= 0 && said <= length ? said : 0;
+        } catch (IOException _) {
+            return 0;
+        }
     }
 
     /** To be called once, before any file is created. */

@@ -94,6 +94,17 @@ class KeptPagesTest {
     }
 
     @Test
+    void theHolesInItsFilesDoNotCountAsRoomAtTheNextStart() throws IOException {
+        runs = List.of(written.write(200_000));
+        start(AMPLE);
+        keep(new BucketRanks(bucket -> bucket % 16));
+        long kept = pages.keeper().keptBytes();
+        assertThat(files().stream().mapToLong(file -> file.toFile().length()).sum())
+                .isGreaterThan(2 * kept);
+        assertThat(files().stream().mapToLong(PageFolder::bytesTakenBy).sum()).isBetween(kept * 9 / 10, kept);
+    }
+
+    @Test
     void theBucketsOfALostNodeTakeTheRoomOfTheLargestTenants() throws IOException {
         long all = runs.stream().mapToLong(IndexRun::bytes).sum();
         start(all * 2 / 3);
