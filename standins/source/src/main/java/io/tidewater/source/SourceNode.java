@@ -49,6 +49,9 @@ import org.jspecify.annotations.Nullable;
 
 /** One node of the built-in source: a member of its Raft group, a SQL port, and at times capture. */
 public final class SourceNode implements Node {
+    /** At 25,000 commits a second of up to 100 ms each, 2,500 are busy. */
+    private static final int MAX_CONNECTIONS = 4000;
+
     private static final long MIB = 1 << 20;
     private static final long LARGEST_AUTOMATIC_BACKLOG = 32L << 30;
     /** Writes stop while there is still room to flush, to commit what was admitted, and to take a snapshot. */
@@ -145,7 +148,10 @@ public final class SourceNode implements Node {
     private void open() throws IOException {
         register(context.metrics());
         server = PgServer.start(
-                ServerOptions.on(context.self().host(), context.self().port()).withTls(tls), new Sessions());
+                ServerOptions.on(context.self().host(), context.self().port())
+                        .withTls(tls)
+                        .withMaxConnections(MAX_CONNECTIONS),
+                new Sessions());
         long snapshotEveryBytes = Math.clamp(bounds.maxBacklogBytes() / 8, MIB, 256 * MIB);
         member = io.tidewater.consensus.Replica.start(
                 GroupConfig.of(

@@ -87,8 +87,11 @@ public record Workload(
         return tables - 4;
     }
 
-    /** Enough for commits of 50 ms. Fewer would cap the rate that is offered, and the loop would not be open. */
-    int writers() {
-        return Math.clamp(rate / 20, 8, 1500);
+    /**
+     * Enough for commits of 100 ms, which the gate allows. Fewer would cap the rate that is offered, and the loop would not be open.
+     * PostgreSQL gets half, since each is a process there.
+     */
+    int writers(boolean builtInSource) {
+        return builtInSource ? Math.clamp(rate / 10, 8, 3000) : Math.clamp(rate / 20, 8, 1500);
     }
 }

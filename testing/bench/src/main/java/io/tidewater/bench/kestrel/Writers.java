@@ -49,12 +49,12 @@ public final class Writers {
         ledger = new Ledger(start, workload.rate(), clock);
         dispatcher = new Dispatcher(ledger);
         dispatching = Threads.start("dispatcher", 1, _ -> dispatcher.run());
-        threads = Threads.startVirtual("writer", workload.writers(), this::write);
+        threads = Threads.startVirtual("writer", workload.writers(cluster.hasBuiltInSource()), this::write);
     }
 
     /** How long after their start the last of them begins to log in. */
-    public static Duration timeToLogIn(Workload workload) {
-        return BETWEEN_LOGINS.multipliedBy(workload.writers());
+    public static Duration timeToLogIn(Cluster cluster, Workload workload) {
+        return BETWEEN_LOGINS.multipliedBy(workload.writers(cluster.hasBuiltInSource()));
     }
 
     public Ledger ledger() {
