@@ -15,8 +15,10 @@ public enum Delay {
     COMPUTING,
     /** The garbage collector's. */
     PAUSE,
-    /** All else, which Java cannot tell apart. */
-    CORE_DISK_OR_LOCK;
+    /** Ready to run, while the cores ran others. */
+    CORE,
+    /** All else, which the kernel does not tell apart. */
+    DISK_OR_LOCK;
 
     /** The counter of the time that a query node's slowest 1% of dashboard queries gave to this. */
     public String gauge() {

@@ -1,6 +1,9 @@
 package io.tidewater.base;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
 import com.google.common.base.Splitter;
+import java.io.FileInputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.management.GarbageCollectorMXBean;
@@ -17,6 +20,8 @@ import java.util.stream.Stream;
 /** What {@code /proc} knows of processes. */
 public final class Processes {
     public static final double TICKS_PER_SECOND = 100;
+
+    private static final int SCHEDSTAT_BYTES = 64;
 
     private Processes() {}
 
@@ -94,6 +99,16 @@ public final class Processes {
                                 Integer.parseInt(range.getFirst()), Integer.parseInt(range.getLast()))
                         .boxed())
                 .toList();
+    }
+
+    /** How long the calling platform thread has been ready to run without a core. Zero if the kernel does not count that. */
+    public static long nanosWithoutCore() {
+        try (var file = new FileInputStream("/proc/thread-self/schedstat")) {
+            var text = new String(file.readNBytes(SCHEDSTAT_BYTES), US_ASCII);
+            return Long.parseLong(text, text.indexOf(' ') + 1, text.lastIndexOf(' '), 10);
+        } catch (IOException _) {
+            return 0;
+        }
     }
 
     /** None if the kernel does not keep that file. */

@@ -26,10 +26,15 @@ public final class SlowestQueries {
     /** A timer rounds its percentiles up, and queries that time out all take the same time. */
     private static final double ROUNDING = 0.95;
 
+    /** Asking the kernel takes about 10 µs, so a busy node watches a sample. */
+    private static final double MOST_WATCHED_PER_SECOND = 1000;
+
     private final Environment environment;
     private final Timer times;
     private final Map<Delay, LongAdder> nanos = new EnumMap<>(Delay.class);
     private final AtomicLong refreshedNanos;
+    private volatile long countAtRefresh;
+    private volatile double watchedShare = 1;
     private volatile double leastNanos = Double.POSITIVE_INFINITY;
 
     SlowestQueries(Environment environment, Metrics metrics) {
@@ -46,7 +51,9 @@ public final class SlowestQueries {
     /** One query's times. Only its own thread uses it. */
     final class Watch {
         private final long startNanos = environment.nanoTime();
-        private final long pausedBefore = pausedNanos();
+        private final boolean isSampled = environment.random().nextDouble() < watchedShare;
+        private final long pausedBefore = isSampled ? pausedNanos() : 0;
+        private final long withoutCoreBefore = isSampled ? Processes.nanosWithoutCore() : 0;
         private long positionedNanos;
 
         /** Does work for which the query has its position. */
@@ -63,7 +70,7 @@ public final class SlowestQueries {
         void end(RunningQuery query, long workedNanos) {
             long now = environment.nanoTime();
             long total = now - startNanos;
-            if (isAmongSlowest(total, now)) {
+            if (isAmongSlowest(total, now) && isSampled) {
                 long left = total;
                 for (Delay delay : Delay.values()) {
                     long measured = switch (delay) {
@@ -71,7 +78,8 @@ public final class SlowestQueries {
                         case ADMISSION, OWNER, STORE -> query.nanosWaited(delay);
                         case COMPUTING -> workedNanos;
                         case PAUSE -> pausedNanos() - pausedBefore;
-                        case CORE_DISK_OR_LOCK -> left;
+                        case CORE -> Processes.nanosWithoutCore() - withoutCoreBefore;
+                        case DISK_OR_LOCK -> left;
                     };
                     long share = Math.clamp(measured, 0, left);
                     Objects.requireNonNull(nanos.get(delay)).add(share);
@@ -89,6 +97,10 @@ public final class SlowestQueries {
         times.record(total, TimeUnit.NANOSECONDS);
         long last = refreshedNanos.get();
         if (now - last >= REFRESH_NANOS && refreshedNanos.compareAndSet(last, now)) {
+            long count = times.count();
+            watchedShare =
+                    MOST_WATCHED_PER_SECOND * (now - last) / TimeUnit.SECONDS.toNanos(1) / (count - countAtRefresh);
+            countAtRefresh = count;
             leastNanos = ROUNDING * times.takeSnapshot().percentileValues()[0].value(TimeUnit.NANOSECONDS);
         }
         return total >= leastNanos;

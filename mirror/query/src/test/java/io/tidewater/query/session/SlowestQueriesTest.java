@@ -28,7 +28,8 @@ class SlowestQueriesTest {
         double position = seconds(Delay.POSITION);
         assertThat(position).isPositive();
         assertThat(seconds(Delay.COMPUTING)).isCloseTo(position / 3, within(1e-6));
-        assertThat(seconds(Delay.CORE_DISK_OR_LOCK) + seconds(Delay.PAUSE)).isZero();
+        assertThat(seconds(Delay.CORE) + seconds(Delay.DISK_OR_LOCK) + seconds(Delay.PAUSE))
+                .isZero();
     }
 
     private void run(Duration forPosition, Duration computing) {
