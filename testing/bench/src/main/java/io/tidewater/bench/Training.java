@@ -21,6 +21,7 @@ import io.tidewater.bench.portal.PortalRecord;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -40,6 +41,7 @@ final class Training {
     private static final Duration PROGRESS = Duration.ofSeconds(10);
     private static final long SETTLED = 20 * Micros.SECOND;
     private static final long MOST_FOR_WARMING = 300 * Micros.SECOND;
+    private static final long MOST_FOR_COMPUTING = 60 * Micros.SECOND;
     private static final double QUIET_CORES = 0.4;
     private static final double QUIET_BYTES_PER_SECOND = 1e6;
 
@@ -100,8 +102,12 @@ final class Training {
         crowd.stop();
         awaitQuietQueryNodes();
         List<Timeline.Sample> all = timeline.between(start, Micros.now());
-        Stage indexes = Stage.of("first indexes", all, Role.APPLY, Gauges.BYTES_CREATED);
-        List<Timeline.Sample> afterIndexes = timeline.between(start + indexes.allDone() * Micros.SECOND, Micros.now());
+        List<Stage> stages = new ArrayList<>();
+        if (!options.isLoaded()) {
+            stages.add(Stage.of("first indexes", all, Role.APPLY, Gauges.BYTES_CREATED));
+        }
+        long warmingFrom = start + stages.stream().mapToLong(Stage::allDone).sum() * Micros.SECOND;
+        stages.add(Stage.of("warming", timeline.between(warmingFrom, Micros.now()), Role.QUERY, Gauges.BYTES_FETCHED));
         return new Outcome(
                 new Summary(
                         Figures.rounded(Micros.secondsSince(start)),
@@ -111,7 +117,7 @@ final class Training {
                         Timeline.peak(List.of(all.getLast()), ClusterStatus::storeBytes),
                         Figures.waits(Stream.concat(readings.reads().stream(), visits.dashboards())),
                         HistoryFigures.of(historians.asked().stream())),
-                List.of(indexes, Stage.of("warming", afterIndexes, Role.QUERY, Gauges.BYTES_FETCHED)));
+                stages);
     }
 
     /** Returns when they last changed. */
@@ -119,23 +125,32 @@ final class Training {
         var indexes = new Indexes(false, "");
         long changed = start;
         for (boolean isDone = false; Micros.now() < end && !isDone; ) {
-            List<Timeline.Sample> last = watch();
+            Busiest apply = Busiest.of(watch(), Role.APPLY);
             Indexes before = indexes;
             indexes = Indexes.of(cluster);
             changed = indexes.equals(before) ? changed : Micros.now();
             System.out.printf("Trained for %.0f s. %s%n", Micros.secondsSince(start), indexes.description);
             if (endsEarly) {
                 System.out.println("        " + visits.progress(PROGRESS));
-                isDone = indexes.areComplete && Micros.now() >= changed + SETTLED && isQuiet(last, Role.APPLY);
+                isDone = indexes.areComplete
+                        && Micros.now() >= changed + SETTLED
+                        && !apply.computes()
+                        && !apply.fetches();
             }
         }
         return changed;
     }
 
     private void awaitQuietQueryNodes() {
-        long latest = Math.min(end, Micros.now() + MOST_FOR_WARMING);
-        while (Micros.now() < latest && !isQuiet(watch(), Role.QUERY)) {
-            System.out.printf("Trained for %.0f s. The query nodes are still at work.%n", Micros.secondsSince(start));
+        long from = Micros.now();
+        while (Micros.now() < Math.min(end, from + MOST_FOR_WARMING)) {
+            Busiest node = Busiest.of(watch(), Role.QUERY);
+            if (!node.fetches() && (!node.computes() || Micros.now() > from + MOST_FOR_COMPUTING)) {
+                return;
+            }
+            System.out.printf(
+                    "Trained for %.0f s. A query node still uses %.1f cores and fetches %.0f MB/s.%n",
+                    Micros.secondsSince(start), node.cores, node.bytesPerSecond / 1e6);
         }
     }
 
@@ -150,10 +165,23 @@ final class Training {
         return timeline.between(from, Micros.now());
     }
 
-    private static boolean isQuiet(List<Timeline.Sample> window, Role role) {
-        double seconds = (window.getLast().time() - window.getFirst().time()) / (double) Micros.SECOND;
-        return Timeline.mostGrowth(window, Gauges.CPU_SECONDS, role) <= QUIET_CORES * seconds
-                && Timeline.mostGrowth(window, Gauges.BYTES_FETCHED, role) <= QUIET_BYTES_PER_SECOND * seconds;
+    /** The most that any node of a role used, and the most that any fetched. */
+    private record Busiest(double cores, double bytesPerSecond) {
+        static Busiest of(List<Timeline.Sample> window, Role role) {
+            double seconds =
+                    Math.max(1, window.getLast().time() - window.getFirst().time()) / (double) Micros.SECOND;
+            return new Busiest(
+                    Timeline.mostGrowth(window, Gauges.CPU_SECONDS, role) / seconds,
+                    Timeline.mostGrowth(window, Gauges.BYTES_FETCHED, role) / seconds);
+        }
+
+        boolean computes() {
+            return cores > QUIET_CORES;
+        }
+
+        boolean fetches() {
+            return bytesPerSecond > QUIET_BYTES_PER_SECOND;
+        }
     }
 
     private record Indexes(boolean areComplete, String description) {

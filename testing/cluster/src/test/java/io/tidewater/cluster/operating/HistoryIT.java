@@ -93,7 +93,7 @@ class HistoryIT {
             for (String start : List.of("", " --trained --cached 0.5", "")) {
                 JsonNode report = last(cluster.run(model + start));
                 assertRight(report);
-                assertThat(report.at("/where_the_time_goes/stages")).hasSize(2);
+                assertThat(report.at("/where_the_time_goes/stages")).hasSize(start.isEmpty() ? 2 : 1);
                 assertThat(report.at("/where_the_time_goes/steps/1/name").asText())
                         .isEqualTo("step 2 at 2000");
                 assertThat(report.at("/where_the_time_goes/steps/1/usage/query/busy_percent")
