@@ -46,7 +46,7 @@ A young generation of 1% with a goal of 10 ms halved G1's pauses without analyst
 
 ## A checked run with faults
 
-`004a2e24` with default settings, on Zen 5. [The manual](../docs/reference/performance.md#the-portal-on-eight-nodes) has its figures. Both nodes went aside by themselves, in the first half minute of training.
+`004a2e24` with default settings, on Zen 5. Over 2 billion rows, 10,007 tenants' queries a second had a median of 17 ms and a p99 of 229, and none failed. In each 10 s before the faults the p99 was 85 to 488 ms, and in the faults up to 2.3 s for that node's clients and 807 ms for the others. The 100 largest tenants had a p90 of 1.4 s, and 2% failed, as did 36% of analyses. Commits had a p99 of 16 s, and staleness of 1.7 s. All 522 sampled answers were right, and the query nodes took 35 of their 64 cores. Both nodes went aside by themselves, in the first half minute of training.
 All 522 sampled answers were right, 38 analyses agreed with scans, and no position went back. So the answer to [question 6](portal-on-many-nodes.md#questions-for-more-machines) is yes. The ten largest tenants' answers are not checked.
 
 Training ended with a third of the tenants' loads still to do. Three of the six owners' hosts took 18 to 38% of their cores. A profiler ran on one node for analyses for 20 s, between the first two faults.
