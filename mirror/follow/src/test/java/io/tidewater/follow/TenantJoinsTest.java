@@ -8,6 +8,7 @@ import static io.tidewater.follow.OrderBook.LARGE;
 import static io.tidewater.follow.OrderBook.LINES;
 import static io.tidewater.follow.OrderBook.LINES_EACH;
 import static io.tidewater.follow.OrderBook.ORDERS;
+import static io.tidewater.follow.OrderBook.OWNER;
 import static io.tidewater.follow.OrderBook.TENANTS;
 import static io.tidewater.follow.OrderBook.TIME;
 import static io.tidewater.follow.OrderBook.caches;
@@ -273,6 +274,19 @@ class TenantJoinsTest {
         node.step();
 
         assertThat(Scans.rows(invoices.get())).contains(moved.values());
+    }
+
+    @Test
+    void aJoinOnTheTenantOfAnInvoiceThatHasLeftItsOrdersTenantFindsTheOtherTenant() {
+        book.written.begin();
+        book.put(INVOICES, new Row(SMALL, SMALL + 1, 0));
+        book.written.publish(0);
+        var billed = new ScanRequest(ORDERS, false, COLUMNS, Filter.TRUE, null, List.of(new SemiJoin(OWNER, 1, OWNER)));
+
+        Scan scan = scans(book.node(AMPLE, AMPLE, null), rowsOf(ORDERS, SMALL, 0), sibling(INVOICES), billed)
+                .getLast();
+
+        assertThat(Scans.rows(scan)).hasSize(400);
     }
 
     @ParameterizedTest(name = "defined: {0}")

@@ -351,6 +351,7 @@ public final class TenantScans {
         sibling.scan = scan;
         sibling.descent = Descent.from(sibling, own);
         sibling.tenants = tenants;
+        sibling.search = missing.size() == 0 ? all : null;
         SearchNotes.noteRead(sibling, all.view(), tenants);
         if (missing.size() == 0) {
             descent.searched().noteReadAsSibling();
@@ -426,6 +427,7 @@ public final class TenantScans {
         }
         Descent above = source.descent;
         if (source.tenants != null
+                && source.search != null
                 && above != null
                 && above.namesTenants()
                 && above.column().id() == join.otherColumnId()) {
