@@ -96,31 +96,36 @@ public final class JoinKeys {
         offsets[size + 1] = end;
     }
 
-    /** The number of a row's value, or -1. */
-    int numberOf(ColumnVector vector, int row) {
-        return vector.isNull(row) ? -1 : slots[slotOf(Codes.of(vector, row), vector, row)] - 1;
+    /**
+     * The number of a row's value, which is not NULL, or -1.
+     *
+     * @param guess is tried first. A child's rows mostly come in their parents' order, and the next key is then at hand.
+     */
+    private int numberOf(long code, ColumnVector vector, int row, int guess) {
+        if (guess < size && codes[guess] == code && (data == null || hasBytes(guess, (BytesVector) vector, row))) {
+            return guess;
+        }
+        return code < least || code > greatest ? -1 : slots[slotOf(code, vector, row)] - 1;
     }
 
-    /** Keeps those of the rows whose value is a key, which the vector has in their order. A parent's children take one search. */
-    int retain(ColumnVector vector, int[] rows, int count) {
+    /** Keeps those of the chosen rows whose value is a key, which the vector has in their order. A parent's children take one search. */
+    int retain(ColumnVector vector, int count, Buffers buffers) {
+        int[] rows = buffers.rows;
+        int[] starts = buffers.starts;
+        long[] found = buffers.numbers;
+        int stretches = Codes.findStretches(vector, count, starts, found);
         int kept = 0;
-        int passes = 0;
-        if (vector instanceof LongVector(long[] values, long[] nulls) && nulls == null) {
-            for (int i = 0; i < count; i++) {
-                if (i == 0 || values[i] != values[i - 1]) {
-                    passes = Math.min(1, slots[slotOf(values[i], vector, i)]);
+        for (int i = 0, guess = 0; i < stretches; i++) {
+            int from = starts[i];
+            int length = starts[i + 1] - from;
+            int key = vector.isNull(from) ? -1 : numberOf(found[i], vector, from, guess);
+            if (key >= 0) {
+                guess = key + 1;
+                if (kept != from) {
+                    System.arraycopy(rows, from, rows, kept, length);
                 }
-                rows[kept] = rows[i];
-                kept += passes;
+                kept += length;
             }
-            return kept;
-        }
-        for (int i = 0; i < count; i++) {
-            if (i == 0 || vector.isNull(i) || vector.isNull(i - 1) || !Codes.equal(vector, i, i - 1)) {
-                passes = numberOf(vector, i) < 0 ? 0 : 1;
-            }
-            rows[kept] = rows[i];
-            kept += passes;
         }
         return kept;
     }
@@ -128,8 +133,8 @@ public final class JoinKeys {
     /** Sets the numbers of the keys among the first so many rows, and returns how many were not set before. */
     public int mark(ColumnVector vector, int count, BitSet numbers) {
         int marked = 0;
-        for (int row = 0; row < count; row++) {
-            int key = numberOf(vector, row);
+        for (int row = 0, key = -1; row < count; row++) {
+            key = vector.isNull(row) ? -1 : numberOf(Codes.of(vector, row), vector, row, key + 1);
             if (key >= 0 && !numbers.get(key)) {
                 numbers.set(key);
                 marked++;

@@ -59,15 +59,15 @@ final class Masks {
     private static int findSuspects(IndexView view, TailWindow window, Block block, int count, Buffers buffers) {
         ColumnVector first = buffers.tested(block, view.keyColumns().getFirst(), buffers.rows, count)
                 .view();
+        int[] starts = buffers.starts;
+        long[] codes = buffers.numbers;
+        int stretches = Codes.findStretches(first, count, starts, codes);
+        int[] found = buffers.found;
         int suspects = 0;
-        boolean suspected = false;
-        for (int i = 0; i < count; i++) {
-            if (i == 0 || !Codes.equal(first, i, i - 1)) {
-                suspected = window.mayRewrite(Codes.of(first, i));
-            }
-            if (suspected) {
-                buffers.places[suspects] = i;
-                buffers.otherRows[suspects++] = buffers.rows[i];
+        for (int i = 0, all = window.findRewritten(codes, stretches, found); i < all; i++) {
+            for (int place = starts[found[i]]; place < starts[found[i] + 1]; place++) {
+                buffers.places[suspects] = place;
+                buffers.otherRows[suspects++] = buffers.rows[place];
             }
         }
         return suspects;

@@ -1,5 +1,6 @@
 package io.tidewater.scan.page;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Iterators;
 import io.tidewater.scan.Batch;
 import io.tidewater.scan.Cancellation;
@@ -16,7 +17,9 @@ import io.tidewater.table.page.Blocks;
 import io.tidewater.table.page.PageReader;
 import io.tidewater.table.schema.Column;
 import io.tidewater.table.state.IndexRun;
+import io.tidewater.table.state.Labels;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.Iterator;
@@ -37,6 +40,14 @@ import org.roaringbitmap.RoaringBitmap;
  * <p>If a page proves damaged, the last cursor reads the files of its run for the rows that the run's other pages have not given.
  */
 public final class PagePass {
+    /** Of which pages it notes the rows that pass its filter. */
+    enum Noting {
+        NOTHING,
+        /** Those that the node does not keep, as recovering needs. */
+        FETCHED,
+        ALL
+    }
+
     private final PageSearch search;
     private final List<Column> output;
     private final List<Column> columns;
@@ -50,15 +61,21 @@ public final class PagePass {
     private final AtomicLong masked = new AtomicLong();
     private final Map<Integer, RuntimeException> damaged = new ConcurrentSkipListMap<>();
 
-    /** The rows that it has given, unless the node has all the pages and can read them again. */
-    private final @Nullable RowsByFile given;
+    /** The pages that it may be unable to read again, and the rows that those have given. */
+    private final BitSet noted = new BitSet(0);
 
-    PagePass(PageSearch search, List<Column> output, boolean notesRows, Cancellation cancellation) {
+    private final RowsByFile given = new RowsByFile();
+
+    PagePass(PageSearch search, List<Column> output, Noting noting, Cancellation cancellation) {
         this.search = search;
         this.output = output;
         this.cancellation = cancellation;
         columns = search.columnsReadFor(output);
-        given = notesRows ? new RowsByFile() : null;
+        for (int page = 0; page < search.pages().size() && noting != Noting.NOTHING; page++) {
+            if (noting == Noting.ALL || !search.pages().isLocal(page)) {
+                noted.set(page);
+            }
+        }
         fetch = search.view().caches().runPages().fetch(search.pages(), columns);
         tailBlocks = Blocks.count(search.tail().size());
         units = tailBlocks + search.pages().size();
@@ -70,7 +87,7 @@ public final class PagePass {
     }
 
     public long heldBytes() {
-        return cursorBytes.get() + fetch.heldBytes() + (given == null ? 0 : given.retainedBytes());
+        return cursorBytes.get() + fetch.heldBytes() + given.retainedBytes();
     }
 
     /** The entries that have passed the filter, but had been replaced or deleted. */
@@ -82,16 +99,21 @@ public final class PagePass {
         return search;
     }
 
-    List<Column> columns() {
-        return columns;
+    /** All but the labels, which a walk has read by then if it needs them. */
+    void loadColumns(PageReader reader) {
+        for (int i = 0; i < columns.size(); i++) {
+            if (columns.get(i).id() != Labels.LABEL.id()) {
+                var _ = reader.column(columns.get(i));
+            }
+        }
     }
 
     int tailBlocks() {
         return tailBlocks;
     }
 
-    boolean notesRows() {
-        return given != null;
+    boolean notesRows(int page) {
+        return noted.get(page);
     }
 
     /** The next unit, or -1. */
@@ -102,9 +124,9 @@ public final class PagePass {
     }
 
     /** Returns whether that was the last unit to end. */
-    boolean finish(RowsByFile.@Nullable Stretches noted) {
-        if (given != null && noted != null) {
-            given.add(noted);
+    boolean finish(RowsByFile.@Nullable Stretches rows) {
+        if (rows != null) {
+            given.add(rows);
         }
         return finished.incrementAndGet() == units;
     }
@@ -140,7 +162,7 @@ public final class PagePass {
         if (!damaged.isEmpty()) {
             throw damaged.values().iterator().next();
         }
-        return given == null ? new RowsByFile() : given;
+        return given;
     }
 
     /** The rows that damage has kept back. For when all units have ended. */
@@ -151,14 +173,15 @@ public final class PagePass {
         PageList pages = search.pages();
         Map<Long, IndexRun> runs = new HashMap<>();
         damaged.keySet().forEach(page -> runs.put(pages.run(page).id(), pages.run(page)));
-        RowsByFile done = given != null
-                ? given
-                : search.withPages(IntStream.range(0, pages.size())
-                                .filter(page -> !damaged.containsKey(page)
-                                        && runs.containsKey(pages.run(page).id())))
-                        .listRows(cancellation);
+        RowsByFile kept = search.withPages(IntStream.range(0, pages.size())
+                        .filter(page -> !damaged.containsKey(page)
+                                && !noted.get(page)
+                                && runs.containsKey(pages.run(page).id())))
+                .listRows(cancellation);
         Map<Part.Identity, RoaringBitmap> skipped = new HashMap<>();
-        done.files().forEach(some -> skipped.put(some.file().identity(), some.rows()));
+        for (RowsByFile.OfFile some : Iterables.concat(given.files(), kept.files())) {
+            skipped.merge(some.file().identity(), some.rows(), (one, other) -> RoaringBitmap.or(one, other));
+        }
         Predicate filter = search.filterOfFiles();
         return Iterators.concat(Iterators.transform(
                 runs.values().stream()

@@ -4,6 +4,7 @@ import com.google.common.collect.ImmutableList;
 import io.tidewater.scan.Cancellation;
 import io.tidewater.scan.column.Verdict;
 import io.tidewater.scan.index.PageList;
+import io.tidewater.scan.page.PagePass.Noting;
 import io.tidewater.scan.split.Predicate;
 import io.tidewater.scan.split.Split;
 import io.tidewater.scan.split.SplitPlanner;
@@ -140,10 +141,10 @@ public record PageSearch(
 
     /** It starts to fetch the pages that the node lacks. */
     public PagePass open(List<Column> output, Cancellation cancellation) {
-        return new PagePass(this, output, !isLocal(), cancellation);
+        return new PagePass(this, output, Noting.FETCHED, cancellation);
     }
 
-    public boolean isLocal() {
+    private boolean isLocal() {
         for (int page = 0; page < pages.size(); page++) {
             if (!pages.isLocal(page)) {
                 return false;
@@ -204,7 +205,7 @@ public record PageSearch(
                         .sorted(Comparator.comparingLong(page -> rank(page, topN)))
                         .mapToInt(Integer::intValue),
                 tail);
-        var pass = new PagePass(ordered, List.of(column), !isLocal(), cancellation);
+        var pass = new PagePass(ordered, List.of(column), Noting.FETCHED, cancellation);
         var walk = new Walk(pass, Masks.Rows.LIVE);
         if (topN.descending()) {
             walk.goBackwards();
@@ -231,7 +232,7 @@ public record PageSearch(
     public JoinKeys rewrittenValues(Column column, Cancellation cancellation) {
         var values = new JoinKeys(column.type().isLong(), 0);
         if (tail.size() > 0) {
-            var pass = new PagePass(with(IntStream.empty(), tail), List.of(column), false, cancellation);
+            var pass = new PagePass(with(IntStream.empty(), tail), List.of(column), Noting.NOTHING, cancellation);
             var walk = new Walk(pass, Masks.Rows.REWRITTEN);
             while (walk.next()) {
                 values.addAll(walk.read(column).view(), walk.count());
@@ -249,7 +250,8 @@ public record PageSearch(
         PageSearch narrowed = narrowed(column, keys);
         int count = narrowed.pages.size();
         PageSearch newestFirst = narrowed.with(IntStream.range(0, count).map(page -> count - 1 - page), tail);
-        var walk = new Walk(new PagePass(newestFirst, List.of(column), false, cancellation), Masks.Rows.ORIGINAL);
+        var walk =
+                new Walk(new PagePass(newestFirst, List.of(column), Noting.NOTHING, cancellation), Masks.Rows.ORIGINAL);
         var found = new BitSet();
         for (int left = keys.size(); left > 0 && walk.next(); ) {
             left -= keys.mark(walk.read(column).view(), walk.count(), found);
@@ -259,7 +261,7 @@ public record PageSearch(
     }
 
     RowsByFile listRows(Cancellation cancellation) {
-        return new PagePass(this, List.of(), true, cancellation).listRows();
+        return new PagePass(this, List.of(), Noting.ALL, cancellation).listRows();
     }
 
     /** By what the directories say. The pages at both ends of a run's matches may hold any number of other values. */

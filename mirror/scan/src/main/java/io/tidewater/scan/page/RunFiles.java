@@ -3,6 +3,7 @@ package io.tidewater.scan.page;
 import io.tidewater.scan.split.Part;
 import io.tidewater.scan.view.TableView;
 import io.tidewater.table.vector.Mask;
+import io.tidewater.table.vector.MaskSieve;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
@@ -10,18 +11,25 @@ import org.jspecify.annotations.Nullable;
 
 /** The files that a run's entries name by their places, and their deletes, as one version has them. */
 final class RunFiles {
+    private record Deleted(Part.Target file, Mask stored, MaskSieve ofStored, Mask recent, MaskSieve ofRecent) {
+        boolean hidesAny(int first, int length) {
+            return (ofStored.mayHide(first, length) && stored.hidesAny(first, length))
+                    || (ofRecent.mayHide(first, length) && recent.hidesAny(first, length));
+        }
+    }
+
     /** Absent where the version lacks the file, or the tail stands in for it. */
     private final Part.@Nullable Target[] files;
 
-    /** Filled without a lock. Masks are immutable, so a thread that misses one only looks it up again. */
-    private final @Nullable Mask[] stored;
+    /** Filled without a lock. They are immutable, so a thread that misses one only makes it again. */
+    private final @Nullable Deleted[] deletes;
 
     private final TableView view;
 
     RunFiles(Part.@Nullable Target[] files, TableView view) {
         this.files = files;
         this.view = view;
-        stored = new Mask[files.length];
+        deletes = new Deleted[files.length];
     }
 
     List<Part.Target> all() {
@@ -29,58 +37,87 @@ final class RunFiles {
     }
 
     /**
-     * Keeps those of the rows whose entries stand for a row that the version has, and returns their number. A parent's children
-     * are mostly neighbours in their file, and such a stretch takes one look. It may read the store.
+     * Keeps those of the chosen rows whose entries stand for a row that the version has, and returns their number. A parent's
+     * children are mostly neighbours in their file, and such a stretch takes one look. It may read the store.
      *
      * @param places and {@code fileRows} have one value for each of the rows
      * @param noted is told of each stretch of a file that is there
      */
-    int retainLive(long[] places, long[] fileRows, int[] rows, int count, RowsByFile.@Nullable Stretches noted) {
+    int retainLive(long[] places, long[] fileRows, int count, Buffers buffers, RowsByFile.@Nullable Stretches noted) {
+        int[] starts = buffers.places;
+        int stretches = findStretches(places, fileRows, count, starts);
+        buffers.numbers[0] = touch(places, fileRows, starts, stretches);
+        int[] rows = buffers.rows;
         int kept = 0;
-        for (int from = 0, to = 1; from < count; from = to++) {
-            long place = places[from];
-            long shift = fileRows[from] - from;
-            while (to < count && fileRows[to] == shift + to && places[to] == place) {
-                to++;
-            }
-            Part.Target file = files[(int) place];
-            if (file == null) {
+        for (int i = 0; i < stretches; i++) {
+            int from = starts[i];
+            int length = (i + 1 < stretches ? starts[i + 1] : count) - from;
+            int place = (int) places[from];
+            if (files[place] == null) {
                 continue;
             }
-            if (noted != null) {
-                noted.add(file, (int) fileRows[from], to - from);
-            }
-            Mask old = stored[(int) place];
-            old = old != null ? old : load(file, places, from, count);
-            Mask recent = file.deletes().recent();
+            Deleted deleted = Objects.requireNonNull(deletes[place]);
             int first = (int) fileRows[from];
-            if (!old.hidesAny(first, to - from) && !recent.hidesAny(first, to - from)) {
-                if (kept != from) {
-                    System.arraycopy(rows, from, rows, kept, to - from);
-                }
-                kept += to - from;
-            } else if (to - from > 1) {
-                for (int i = from; i < to; i++) {
-                    rows[kept] = rows[i];
-                    kept += old.hides((int) fileRows[i]) || recent.hides((int) fileRows[i]) ? 0 : 1;
+            if (noted != null) {
+                noted.add(deleted.file, first, length);
+            }
+            boolean whole = !deleted.hidesAny(first, length);
+            if (length == 1) {
+                rows[kept] = rows[from];
+                kept += whole ? 1 : 0;
+            } else if (whole) {
+                System.arraycopy(rows, from, rows, kept, kept == from ? 0 : length);
+                kept += length;
+            } else {
+                for (int row = 0; row < length; row++) {
+                    rows[kept] = rows[from + row];
+                    kept += deleted.hidesAny(first + row, 1) ? 0 : 1;
                 }
             }
         }
         return kept;
     }
 
+    private static int findStretches(long[] places, long[] fileRows, int count, int[] starts) {
+        int stretches = 1;
+        starts[0] = 0;
+        for (int i = 1; i < count; i++) {
+            long differs = (places[i] ^ places[i - 1]) | (fileRows[i] ^ (fileRows[i - 1] + 1));
+            starts[stretches] = i;
+            stretches += (int) ((differs | -differs) >>> 63);
+        }
+        return stretches;
+    }
+
+    /** Loads the deletes that are missing, and reads the sieves in a loop so short that its cache misses overlap. The result means nothing. */
+    private long touch(long[] places, long[] fileRows, int[] starts, int stretches) {
+        long sum = 0;
+        for (int i = 0; i < stretches; i++) {
+            int place = (int) places[starts[i]];
+            Deleted deleted = deletes[place];
+            if (deleted != null) {
+                int row = (int) fileRows[starts[i]];
+                sum += deleted.ofStored.wordOf(row) + deleted.ofRecent.wordOf(row);
+            } else if (files[place] != null) {
+                load(place, places, starts[i], starts[stretches - 1] + 1);
+            }
+        }
+        return sum;
+    }
+
     /** If the file's deletes are cold, those of the block's other files are fetched beside them. */
-    private Mask load(Part.Target file, long[] places, int from, int count) {
+    private void load(int place, long[] places, int from, int to) {
+        Part.Target file = Objects.requireNonNull(files[place]);
         if (!view.hasDeletesAtHand(file)) {
-            Arrays.stream(places, from, count)
+            Arrays.stream(places, from, to)
                     .distinct()
-                    .filter(place -> place != places[from])
-                    .mapToObj(place -> files[(int) place])
+                    .filter(other -> other != place)
+                    .mapToObj(other -> files[(int) other])
                     .filter(Objects::nonNull)
                     .forEach(view::readDeletesAhead);
         }
-        Mask mask = view.storedDeletes(file);
-        stored[(int) places[from]] = mask;
-        return mask;
+        Mask stored = view.storedDeletes(file);
+        Mask recent = file.deletes().recent();
+        deletes[place] = new Deleted(file, stored, stored.sieve(), recent, recent.sieve());
     }
 }

@@ -155,9 +155,9 @@ final class Walk {
             rows = passing(rows);
             if (rows > 0 && !isLoaded) {
                 // Damage must show before any row of the page is given.
-                pass.columns().forEach(buffers.reader::column);
+                pass.loadColumns(buffers.reader);
                 isLoaded = true;
-                noted = pass.notesRows() ? new RowsByFile.Stretches() : null;
+                noted = pass.notesRows(page) ? new RowsByFile.Stretches() : null;
             }
         } catch (CorruptDataException | MissingFileException e) {
             pass.noteDamage(page, e);
@@ -170,7 +170,7 @@ final class Walk {
             long[] fileRows =
                     buffers.read(1, block, IndexPages.ROW, buffers.rows, rows).numbers();
             RunFiles files = search.view().filesOf(search.pages().run(page));
-            count = mask(files.retainLive(places, fileRows, buffers.rows, rows, noted));
+            count = mask(files.retainLive(places, fileRows, rows, buffers, noted));
             pass.noteMasked(rows - count);
         }
     }
@@ -187,7 +187,7 @@ final class Walk {
             JoinKeys keys = terms.get(i).keys();
             left = page < 0 || pageBlock.mayHave(column, keys)
                     ? keys.retain(
-                            buffers.tested(block, column, buffers.rows, left).view(), buffers.rows, left)
+                            buffers.tested(block, column, buffers.rows, left).view(), left, buffers)
                     : 0;
         }
         return left;

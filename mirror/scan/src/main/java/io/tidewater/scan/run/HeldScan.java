@@ -71,8 +71,11 @@ public final class HeldScan implements TableScan {
                 .orElse(null);
     }
 
-    /** Those of the keys that none of its rows has in the column, which must be one that it holds. */
+    /** Those of the keys that none of its rows has in the column, which it holds. Each of its rows has another of them. */
     public JoinKeys lacking(Column column, JoinKeys keys) {
+        if (rows == keys.size()) {
+            return new JoinKeys(column.type().isLong(), 0);
+        }
         var found = new BitSet();
         vectors(column).forEach(vector -> keys.mark(vector, vector.size(), found));
         return keys.without(found);

@@ -72,19 +72,20 @@ final class Chains {
         HEAD.setRelease(heads, bucket, size);
     }
 
-    /** Makes {@link #mayHave} true for a hash that has no entry of its own. */
+    /** Makes {@link #chanceOf} one for a hash that has no entry of its own. */
     void note(long hash) {
         filter[(int) (hash >>> filterShift)] |= bits(hash);
     }
 
-    boolean mayHave(long hash) {
-        long bits = bits(hash);
-        return (filter[(int) (hash >>> filterShift)] & bits) == bits;
+    /** One if it may have the hash, and otherwise zero. */
+    int chanceOf(long hash) {
+        long lacking = ~filter[(int) (hash >>> filterShift)] & bits(hash);
+        return 1 - (int) ((lacking | -lacking) >>> 63);
     }
 
     /** The newest entry that may have the hash, or {@link #END}. */
     int first(long hash) {
-        return mayHave(hash) ? matching((int) HEAD.getAcquire(heads, bucket(hash)), hash) : END;
+        return chanceOf(hash) == 1 ? matching((int) HEAD.getAcquire(heads, bucket(hash)), hash) : END;
     }
 
     int next(int entry, long hash) {

@@ -36,6 +36,34 @@ public final class Codes {
         };
     }
 
+    /**
+     * Divides the first so many rows into stretches of one value or of NULL, and returns their number.
+     *
+     * @param starts gets the first row of each, and then the number of rows
+     * @param codes gets the code of each, which means nothing for NULL
+     */
+    public static int findStretches(ColumnVector vector, int count, int[] starts, long[] codes) {
+        int stretches = 1;
+        starts[0] = 0;
+        if (vector instanceof LongVector(long[] values, long[] nulls) && nulls == null) {
+            for (int row = 1; row < count; row++) {
+                long differs = values[row] ^ values[row - 1];
+                starts[stretches] = row;
+                stretches += (int) ((differs | -differs) >>> 63);
+            }
+        } else {
+            for (int row = 1; row < count; row++) {
+                starts[stretches] = row;
+                stretches += vector.isNull(row) == vector.isNull(row - 1) && equal(vector, row, row - 1) ? 0 : 1;
+            }
+        }
+        starts[stretches] = count;
+        for (int i = 0; i < stretches; i++) {
+            codes[i] = of(vector, starts[i]);
+        }
+        return stretches;
+    }
+
     /** The hash of a code, and so of a key's first column. */
     static long hash(long code) {
         long spread = code * 0x9E3779B97F4A7C15L;

@@ -57,14 +57,24 @@ public final class TailWindow {
         return rewrites.length > 0;
     }
 
-    /** False for nearly all values of the first key column that no rewrite has. */
-    public boolean mayRewrite(long firstKeyCode) {
-        long hash = Codes.hash(firstKeyCode);
-        boolean found = false;
+    /**
+     * Lists the places of those of the first so many codes that a rewrite may have in its first key column, and returns their number.
+     * Its loops have no branches, so that their cache misses overlap.
+     */
+    public int findRewritten(long[] codes, int count, int[] found) {
+        Arrays.fill(found, 0, count, 0);
         for (Chains table : rewrites) {
-            found |= table.mayHave(hash);
+            for (int i = 0; i < count; i++) {
+                found[i] |= table.chanceOf(Codes.hash(codes[i]));
+            }
         }
-        return found;
+        int listed = 0;
+        for (int i = 0; i < count; i++) {
+            int hit = found[i];
+            found[listed] = i;
+            listed += hit;
+        }
+        return listed;
     }
 
     /** Whether a later change replaces or deletes a row of the piece. */

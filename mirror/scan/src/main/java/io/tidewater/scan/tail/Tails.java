@@ -24,6 +24,7 @@ public final class Tails {
     private final TableCaches caches;
     private final Map<Integer, TableTail> tables = new ConcurrentHashMap<>();
     private final AtomicLong bytes = new AtomicLong();
+    private volatile boolean released;
 
     public Tails(TableCaches caches) {
         this.caches = caches;
@@ -44,6 +45,10 @@ public final class Tails {
             return null;
         }
         TableTail keeper = tables.computeIfAbsent(table.id(), id -> new TableTail(id, this, caches));
+        if (released) {
+            keeper.release();
+            return null;
+        }
         Tail tail = keeper.reaching(at, index.definition());
         if (tail == null) {
             return null;
@@ -105,7 +110,9 @@ public final class Tails {
         }
     }
 
+    /** From now on it keeps nothing. */
     public void release() {
+        released = true;
         tables.values().forEach(TableTail::release);
     }
 }

@@ -14,6 +14,7 @@ public final class Mask {
 
     private final RoaringBitmap rows;
     private final int count;
+    private volatile @Nullable MaskSieve sieve;
 
     private Mask(RoaringBitmap rows) {
         this.rows = rows;
@@ -55,6 +56,16 @@ public final class Mask {
     /** Whether it hides any of so many rows from one on. */
     public boolean hidesAny(int first, int length) {
         return count > 0 && (length == 1 ? rows.contains(first) : rows.intersects(first, (long) first + length));
+    }
+
+    /** Made at the first call. It takes up to four bytes for each stretch of hidden rows, which {@link #retainedBytes} leaves out. */
+    public MaskSieve sieve() {
+        MaskSieve known = sieve;
+        if (known == null) {
+            known = new MaskSieve(rows);
+            sieve = known;
+        }
+        return known;
     }
 
     public Mask union(Mask other) {
