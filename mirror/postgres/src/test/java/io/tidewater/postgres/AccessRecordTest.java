@@ -21,7 +21,6 @@ import io.tidewater.table.schema.SourceView;
 import io.tidewater.table.schema.TableSchema;
 import io.tidewater.testkit.Eventually;
 import io.tidewater.testkit.FaultyStore;
-import io.tidewater.testkit.KnownBug;
 import io.tidewater.testkit.Slow;
 import java.io.IOException;
 import java.nio.file.Path;
