@@ -50,7 +50,7 @@ public final class BoundedCache {
     private final Queue others = new Queue();
     private final Queue sheltered = new Queue();
     private long loads;
-    private long lentBytes;
+    private volatile long lentBytes;
 
     public BoundedCache(long capacityBytes, Environment environment) {
         this(capacityBytes, capacityBytes / 4, capacityBytes / 2, environment);
@@ -82,7 +82,7 @@ public final class BoundedCache {
     }
 
     /** Its capacity, less what it has {@linkplain #lend lent}. */
-    public synchronized long roomBytes() {
+    public long roomBytes() {
         return Math.max(capacityBytes - lentBytes, capacityBytes / 8);
     }
 
@@ -92,25 +92,11 @@ public final class BoundedCache {
 
     /** How much more of recent files it would keep without evicting any of them. */
     public synchronized long roomForRecents() {
-        return capacityBytes - sheltered.bytes.get() - shareOfOthers() - recents.bytes.get();
-    }
-
-    public long shelterBytes() {
-        return shelterBytes;
-    }
-
-    /** What the sheltered values leave to all others just now. */
-    public long unshelteredBytes() {
-        return capacityBytes - sheltered.bytes.get();
-    }
-
-    /** How much more it can shelter. */
-    public long roomInShelter() {
-        return Math.max(0, shelterBytes - sheltered.bytes.get());
+        return roomBytes() - sheltered.bytes.get() - shareOfOthers() - recents.bytes.get();
     }
 
     private long shareOfOthers() {
-        return Math.clamp((capacityBytes - sheltered.bytes.get()) / 2, 0, othersBytes);
+        return Math.clamp((roomBytes() - sheltered.bytes.get()) / 2, 0, othersBytes);
     }
 
     public synchronized long loads() {
@@ -121,7 +107,8 @@ public final class BoundedCache {
     public void lend(long bytes) {
         List<Weighed> victims;
         synchronized (this) {
-            lentBytes += bytes;
+            long before = lentBytes;
+            lentBytes = before + bytes;
             victims = makeRoom();
         }
         victims.forEach(Weighed::evicted);

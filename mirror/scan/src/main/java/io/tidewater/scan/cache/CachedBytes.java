@@ -66,16 +66,6 @@ public final class CachedBytes implements FileBytes {
                 (cache, _) -> cache.equals(storage.disk()) ? cache.newShelteredSlot(recent) : cache.newSlot(recent));
     }
 
-    /** The disk cache shelters its bytes from an offset on. */
-    public static CachedBytes shelteredFrom(int offset, Storage storage, DataFile file) {
-        return new CachedBytes(
-                storage,
-                file,
-                (cache, range) -> range.from() >= offset && cache.equals(storage.disk())
-                        ? cache.newShelteredSlot(() -> true)
-                        : cache.newSlot(() -> range.to() > offset));
-    }
-
     private CachedBytes(Storage storage, DataFile file, BiFunction<BoundedCache, ByteRange, Slot<Block>> slots) {
         this.storage = storage;
         history = storage.history();

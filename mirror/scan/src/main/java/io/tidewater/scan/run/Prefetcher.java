@@ -138,6 +138,6 @@ final class Prefetcher {
     }
 
     private long roomInGroups() {
-        return storage.disk().capacityBytes() / CACHE_BYTES_PER_GROUP;
+        return storage.disk().roomBytes() / CACHE_BYTES_PER_GROUP;
     }
 }

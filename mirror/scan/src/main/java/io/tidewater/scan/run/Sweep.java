@@ -77,7 +77,7 @@ final class Sweep implements Walk {
                     / file.rows()
                     / file.columns().size();
         }
-        return bytes * wanted.all().size() <= storage.disk().capacityBytes() / 4.0;
+        return bytes * wanted.all().size() <= storage.disk().roomBytes() / 4.0;
     }
 
     /** Whether what the scan decodes would displace much else, and be gone itself before it is used again. */

@@ -116,7 +116,7 @@ public final class TableRows {
                 files.computeIfAbsent(group.part(), _ -> new ArrayList<>()).add(group);
                 bytes += group.bytesFetchedFor(needed);
             }
-            if (bytes <= share * reading.storage().disk().capacityBytes()) {
+            if (bytes <= share * reading.storage().disk().roomBytes()) {
                 Queue<List<Group>> left = files.values().stream()
                         .flatMap(groups -> Lists.partition(groups, NEIGHBOURS).stream())
                         .sorted(Comparator.comparing(

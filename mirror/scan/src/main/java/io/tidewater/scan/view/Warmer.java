@@ -54,7 +54,7 @@ public final class Warmer {
     public void fetch(List<CachedFile> files) {
         List<Runnable> requests = new ArrayList<>();
         Map<String, List<CachedBytes>> packed = new TreeMap<>();
-        long budget = storage.disk().capacityBytes() / CACHE_SHARE;
+        long budget = storage.disk().roomBytes() / CACHE_SHARE;
         for (CachedFile file : files) {
             if (!file.isHeldWhole() && file.bytes() instanceof CachedBytes bytes && bytes.size() <= budget) {
                 budget -= bytes.size();

@@ -2,6 +2,7 @@ package io.tidewater.scan.cache;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidewater.base.Environment;
 import io.tidewater.testkit.SeededEnvironment;
 import java.util.List;
 import java.util.stream.Stream;
@@ -9,6 +10,13 @@ import org.junit.jupiter.api.Test;
 
 class ShelterTest {
     private record Sized(long retainedBytes) implements BoundedCache.Weighed {}
+
+    @Test
+    void whatItHasLentIsNoRoomForRecentFiles() {
+        var cache = new BoundedCache(8000, Environment.SYSTEM);
+        cache.lend(6000);
+        assertThat(cache.roomForRecents()).isEqualTo(1000);
+    }
 
     @Test
     void shelteredValuesKeepHalfOfTheCacheAgainstAStreamOfOthers() {
