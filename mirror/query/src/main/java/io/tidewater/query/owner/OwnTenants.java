@@ -99,7 +99,7 @@ public final class OwnTenants implements AutoCloseable {
                 : Duty.ANY;
     }
 
-    private void step(boolean canAnswer) {
+    void step(boolean canAnswer) {
         int share = self.standing().share();
         long now = environment.nanoTime();
         if (self.standing().duty() == Duty.ANALYSES) {
