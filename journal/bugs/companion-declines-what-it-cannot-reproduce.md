@@ -5,7 +5,7 @@ Each had been narrowed by a special case, and each new try found another form. T
 | wrong answer | before | now |
 |---|---|---|
 | A closed table's row type was empty. | 55 lines guessed from a word's place whether it was a type. | The stand-in is marked as a shell in `pg_type`, so PostgreSQL itself fails wherever it would use the type. A type that `pg_input_is_valid` names is read like any other text. |
-| A domain column's type had no checks. | Declined only beside a handler. | `DomainColumns` declines the row type unless the word stands where no type can, and `%TYPE`, assignments to the field and polymorphic functions. Views count too. |
+| A domain column's type had no checks. | Declined only beside a handler. | `DomainColumns` declines the row type unless the word stands where no type can, and `%TYPE`, assignments to the field and polymorphic functions. Views count too. A second try got past it with a renamed column in a `record`, and with an element of an array, so any assignment to a record's field now counts. |
 | A handler caught the cast of a setting that no row read. | 45 lines guessed where the source's planner would read it. | Beneath a handler a setting is never a constant. It then narrows no scan. |
 | Edited stop words went unnoticed. | A second connection tried `unaccent` on each character, which missed stop words and longer rules. | Text search is declined unless capture can read the files. |
 

@@ -68,9 +68,14 @@ final class DomainColumns {
         String word = text.at(index).text();
         return GO_BY_A_VALUES_TYPE.matcher(word).matches()
                 || (areFieldsOf(word) && !cannotBeType(text, index))
-                || (columns.contains(word)
-                        && text.at(index - 1).isSymbol(".")
-                        && (isTypeOf(text, index) || isAssigned(text, index)));
+                || (text.at(index - 1).isSymbol(".")
+                        && ((columns.contains(word) && isTypeOf(text, index))
+                                || (isAssigned(text, index) && (columns.contains(word) || hasRecords(text)))));
+    }
+
+    /** A record has the columns of any query, which may have renamed them. A loop over a cursor declares one unasked. */
+    private static boolean hasRecords(SqlText text) {
+        return text.words().anyMatch(index -> text.isKeyword(index, "record", "cursor"));
     }
 
     /** It is a qualifier, or stands where a relation or a value does. */
@@ -90,7 +95,7 @@ final class DomainColumns {
         return text.at(column + 1).isSymbol("%") && text.isKeyword(column + 2, "type");
     }
 
-    /** As a field of a variable of the type {@code record}, by a statement of its own or in a list after INTO or FOR. */
+    /** As a field of a variable of the type {@code record}, or an element of one, by a statement of its own or in a list after INTO or FOR. */
     private static boolean isAssigned(SqlText text, int field) {
         int before = field - 2;
         while (text.at(before - 1).isSymbol(".") || text.at(before - 1).isSymbol(",")) {
@@ -98,7 +103,7 @@ final class DomainColumns {
         }
         return text.isKeyword(before - 1, "into", "strict", "for", "foreach", "diagnostics")
                 || text.at(field + 1).isSymbol(":=")
-                || (text.at(field + 1).isSymbol("=")
+                || ((text.at(field + 1).isSymbol("=") || text.at(field + 1).isSymbol("["))
                         && (text.at(before - 1).isSymbol(";")
                                 || text.isKeyword(before - 1, "begin", "then", "else", "loop")));
     }

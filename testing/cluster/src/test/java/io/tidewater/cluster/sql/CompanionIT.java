@@ -275,6 +275,9 @@ class CompanionIT {
             SELECT as_parcel(-1)                  | domain
             SELECT as_shown_weight(-1)            | domain
             SELECT as_loop_weight(-1)             | domain
+            SELECT as_renamed_weight(-1)          | domain
+            SELECT as_third_end(3)                | domain
+            SELECT as_first_pair(3)               | domain
             SELECT reweighed(p) FROM parcels p    | domain
             SELECT ROW(-1)::parcels, hashtext('') | domain
             SELECT json_populate_record(p, '{}'), hashtext('') FROM parcels p | domain
