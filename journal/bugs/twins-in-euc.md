@@ -6,6 +6,6 @@
 
 **Fix.** The code that UTF-8 does not convert back to counts as text that cannot be converted, in copies and in the log. Its table is closed until the value is corrected. A client that speaks UTF-8 never writes such a code.
 
-**Test.** `EncodingsTest`. It replaces one in `UnreliableKeysTest`, which stored both codes.
+**Test.** `EncodingsTest`.
 
-**Left.** As with other such text, one in the log has everything copied again. One that an earlier release has stored stays until its table is next copied.
+**Left.** As with other such text, one in the log has everything copied again. One that an earlier release has stored stays until the audit next compares all of its table. That comparison at first failed for ever on such text, and now counts it as a difference.

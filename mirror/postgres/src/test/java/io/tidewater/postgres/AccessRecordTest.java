@@ -21,7 +21,9 @@ import io.tidewater.table.schema.SourceView;
 import io.tidewater.table.schema.TableSchema;
 import io.tidewater.testkit.Eventually;
 import io.tidewater.testkit.FaultyStore;
+import io.tidewater.testkit.KnownBug;
 import io.tidewater.testkit.Slow;
+import io.tidewater.testkit.TestPostgres;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -214,6 +216,28 @@ class AccessRecordTest extends OnEachVersion {
         Attributes database = rig.settled().database();
         assertThat(AskedSettings.isKnown(database, "app.named")).isTrue();
         assertThat(AskedSettings.isKnown(database, "app.computed")).isFalse();
+    }
+
+    @Test
+    @KnownBug(value = "No view lists an application's setting of the command line", failsWith = "it counts as missing")
+    void aSettingOfTheCommandLineIsNotTakenForMissing(@TempDir Path folder) throws Exception {
+        try (TestPostgres server = TestPostgres.start(version)) {
+            server.stop();
+            server.startWith("-c app.computed=on");
+            try (var own = new MirrorRig(server, folder)) {
+                own.sql("CREATE VIEW v AS SELECT current_setting('app' || '.' || 'computed', true)");
+                own.start();
+
+                Attributes database = own.settled().database();
+                assertThat(AskedSettings.isKnown(database, "app.computed")
+                                && !SessionDefaults.of(database)
+                                        .orElseThrow()
+                                        .server()
+                                        .containsKey("app.computed"))
+                        .as("it counts as missing")
+                        .isFalse();
+            }
+        }
     }
 
     private void assertSettingIsKnown(String reader) {

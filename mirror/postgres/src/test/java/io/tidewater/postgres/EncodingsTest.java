@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.scan.snapshot.Snapshot;
 import io.tidewater.table.schema.TableSchema;
+import io.tidewater.testkit.KnownBug;
 import io.tidewater.testkit.Slow;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -76,6 +78,62 @@ class EncodingsTest extends OnEachVersion {
             legacy.sql("UPDATE t SET s = convert_from(convert_to(s, 'UTF8'), 'UTF8')");
             legacy.assertMirrored();
         }
+    }
+
+    @Test
+    void theDeleteOfAKeysSecondCodeSparesTheRowWithItsFirst(@TempDir Path folder) throws Exception {
+        try (var japanese = new MirrorRig(postgres, folder, "ENCODING EUC_JP TEMPLATE template0")) {
+            japanese.sql("CREATE TABLE t (code text PRIMARY KEY, stock int)");
+            japanese.start();
+
+            japanese.sql(
+                    "INSERT INTO t VALUES (E'\\xad\\xe2', 10), (E'\\x8f\\xa2\\xf1', 20)",
+                    "DELETE FROM t WHERE stock = 20");
+
+            assertThat(japanese.contents().get("t")).containsExactly("№|10");
+        }
+    }
+
+    @Test
+    void theAuditClosesATableThatHasStoredASecondCodeAsItsFirst(@TempDir Path folder) throws Exception {
+        try (var japanese = new MirrorRig(postgres, folder, "ENCODING EUC_JP TEMPLATE template0")) {
+            storeSecondCodeAsFirst(japanese);
+            japanese.set("source.audit_period", "2s");
+
+            japanese.startCapture();
+
+            japanese.awaitProblem("public.t holds text that cannot be converted to UTF-8 and back");
+            japanese.sql("UPDATE t SET s = convert_from(convert_to(s, 'UTF8'), 'UTF8')");
+            japanese.assertMirrored();
+        }
+    }
+
+    @Test
+    @KnownBug(
+            value = "Only the next full comparison finds a second code that 0.5.1 has stored",
+            failsWith = "is served")
+    void aSecondCodeThatIsStoredAsItsFirstIsNeverServed(@TempDir Path folder) throws Exception {
+        try (var japanese = new MirrorRig(postgres, folder, "ENCODING EUC_JP TEMPLATE template0")) {
+            storeSecondCodeAsFirst(japanese);
+
+            japanese.startCapture();
+
+            japanese.caughtUp();
+            Snapshot mirror = japanese.published();
+            assertThat(MirrorRig.isReadable(mirror, MirrorRig.table(mirror, "t")))
+                    .as("the table is served")
+                    .isFalse();
+        }
+    }
+
+    /** As 0.5.1 did. It leaves capture stopped. */
+    private static void storeSecondCodeAsFirst(MirrorRig japanese) throws IOException {
+        japanese.sql("CREATE TABLE t (id int PRIMARY KEY, s text); INSERT INTO t VALUES (1, '№'), (2, '№')");
+        japanese.start();
+        japanese.settled();
+        japanese.stopCapture();
+        japanese.unpublished("UPDATE t SET s = E'\\x8f\\xa2\\xf1' WHERE id = 2");
+        japanese.expectRepairs();
     }
 
     @Test

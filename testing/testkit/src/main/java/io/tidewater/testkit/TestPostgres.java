@@ -123,10 +123,16 @@ public final class TestPostgres implements AutoCloseable {
     }
 
     public void start() {
+        startWith("");
+    }
+
+    /** @param options for the server's command line */
+    public void startWith(String options) {
         runAsOwner(
                 "pg_ctl",
                 "start",
                 "-w",
+                "--options=" + options,
                 "-D",
                 data(),
                 "-l",

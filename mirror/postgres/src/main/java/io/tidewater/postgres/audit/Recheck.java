@@ -5,6 +5,7 @@ import io.tidewater.base.ClusterConfig;
 import io.tidewater.base.Environment;
 import io.tidewater.base.Position;
 import io.tidewater.base.RepeatedJob;
+import io.tidewater.postgres.connection.DatabaseException;
 import io.tidewater.postgres.connection.SourceConnections;
 import io.tidewater.postgres.connection.SourceDatabase;
 import io.tidewater.postgres.copy.Copier;
@@ -194,6 +195,10 @@ final class Recheck implements AutoCloseable {
         } catch (RuntimeException e) {
             if (e instanceof ReadException read && read.reason() == ReadException.Reason.INCOMPLETE) {
                 return Optional.empty();
+            }
+            if (e instanceof DatabaseException refusal && refusal.isUnconvertibleText()) {
+                // Whatever the mirror has in the place of such text is another text.
+                return Optional.of(new Verdict(table, false, Map.of()));
             }
             misses.missed(table, "Capture's log says why.");
             throw e;
