@@ -58,6 +58,7 @@ public final class PagePass {
     private final AtomicInteger taken = new AtomicInteger();
     private final AtomicInteger finished = new AtomicInteger();
     private final AtomicLong cursorBytes = new AtomicLong();
+    private final AtomicLong liveRowsLeft;
     private final AtomicLong masked = new AtomicLong();
     private final Map<Integer, RuntimeException> damaged = new ConcurrentSkipListMap<>();
 
@@ -77,6 +78,7 @@ public final class PagePass {
             }
         }
         fetch = search.view().caches().runPages().fetch(search.pages(), columns);
+        liveRowsLeft = new AtomicLong(search.mostLiveRows());
         tailBlocks = Blocks.count(search.tail().size());
         units = tailBlocks + search.pages().size();
     }
@@ -119,6 +121,9 @@ public final class PagePass {
     /** The next unit, or -1. */
     int take() {
         cancellation.check();
+        if (liveRowsLeft.get() <= 0) {
+            return -1;
+        }
         int unit = taken.getAndUpdate(next -> Math.min(next + 1, units));
         return unit < units ? unit : -1;
     }
@@ -139,6 +144,10 @@ public final class PagePass {
         if (moreBytes != 0) {
             cursorBytes.addAndGet(moreBytes);
         }
+    }
+
+    void noteLive(int rows) {
+        liveRowsLeft.addAndGet(-rows);
     }
 
     void noteMasked(int rows) {

@@ -67,6 +67,22 @@ public record PageSearch(
                         .build());
     }
 
+    /** For keys that are mostly recent, since a pass ends once it has found them all. */
+    public PageSearch newestFirst() {
+        return with(IntStream.range(0, pages.size()).map(page -> pages.size() - 1 - page), tail);
+    }
+
+    /** A table has one live row for each key. */
+    long mostLiveRows() {
+        long most = Long.MAX_VALUE;
+        for (KeyTerm term : keyTerms) {
+            if (view.keyColumns().size() == 1 && view.keyColumns().getFirst().id() == term.column.id()) {
+                most = Math.min(most, term.keys.size());
+            }
+        }
+        return most;
+    }
+
     public boolean hasKeysFor(Column column) {
         return keyTerms.stream().anyMatch(term -> term.column.id() == column.id());
     }
@@ -247,9 +263,7 @@ public record PageSearch(
      * It takes the newest pages first, and ends once it has found all.
      */
     public JoinKeys lackedOriginally(Column column, JoinKeys keys, Cancellation cancellation) {
-        PageSearch narrowed = narrowed(column, keys);
-        int count = narrowed.pages.size();
-        PageSearch newestFirst = narrowed.with(IntStream.range(0, count).map(page -> count - 1 - page), tail);
+        PageSearch newestFirst = narrowed(column, keys).newestFirst();
         var walk =
                 new Walk(new PagePass(newestFirst, List.of(column), Noting.NOTHING, cancellation), Masks.Rows.ORIGINAL);
         var found = new BitSet();

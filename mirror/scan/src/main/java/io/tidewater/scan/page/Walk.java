@@ -194,6 +194,10 @@ final class Walk {
     }
 
     private int mask(int rows) {
-        return rows == 0 ? 0 : Masks.retain(wanted, search.view(), block, rows, buffers);
+        int left = rows == 0 ? 0 : Masks.retain(wanted, search.view(), block, rows, buffers);
+        if (wanted == Masks.Rows.LIVE && left > 0) {
+            pass.noteLive(left);
+        }
+        return left;
     }
 }

@@ -340,7 +340,7 @@ public final class TenantScans {
         if (found == null) {
             return;
         }
-        PageSearch all = found.searches().getFirst().narrowed(key, keys);
+        PageSearch all = found.searches().getFirst().narrowed(key, keys).newestFirst();
         PageScan unfiltered = scanOf(sibling, List.of(all), List.of(), keys.size());
         TableScan scan = sibling.terms.isEmpty() ? unfiltered.held(withColumn(joinColumns(sibling), key)) : unfiltered;
         JoinKeys missing = scan instanceof HeldScan held ? held.lacking(key, keys) : unfiltered.lacking(key, keys);
