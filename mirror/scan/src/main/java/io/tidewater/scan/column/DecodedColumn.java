@@ -78,16 +78,4 @@ public sealed interface DecodedColumn extends Weighed
 
     /** A hash for each row, equal for equal values and well mixed in its high bits. */
     int[] hashes();
-
-    /** The same, with one for each run of equal hashes. */
-    default int[] hashesOfRuns() {
-        int[] hashes = hashes();
-        int count = 0;
-        for (int hash : hashes) {
-            if (count == 0 || hash != hashes[count - 1]) {
-                hashes[count++] = hash;
-            }
-        }
-        return count == hashes.length ? hashes : Arrays.copyOf(hashes, count);
-    }
 }

@@ -69,10 +69,6 @@ public final class IndexView {
         return coverage.coveredRows();
     }
 
-    public int runCount() {
-        return coverage.runs().size();
-    }
-
     public boolean hasTail() {
         return window != null;
     }
