@@ -30,6 +30,10 @@ final class CommitClock {
     private final Deque<ClockFall> falls = new ArrayDeque<>();
     private long latestMicros;
     private long freshAsOfMicros;
+
+    /** The time of the last heartbeat or own commit of the source. */
+    private long heardMicros;
+
     private boolean nextIsReplicated;
     private OptionalLong restartMicros = OptionalLong.empty();
 
@@ -37,12 +41,14 @@ final class CommitClock {
         this.nowMicros = nowMicros;
         latestMicros = Math.max(published.commitTimeMicros(), published.freshAsOfMicros());
         freshAsOfMicros = published.freshAsOfMicros();
+        heardMicros = freshAsOfMicros;
     }
 
     /** A heartbeat tells readers that no commit before this time is still to come. */
     void pass(long micros) {
         latestMicros = Math.max(latestMicros, micros);
         freshAsOfMicros = micros;
+        heardMicros = micros;
     }
 
     /** It follows a clock that is put right, since a time in the future would make stale data pass for fresh. */
@@ -69,14 +75,18 @@ final class CommitClock {
         if (nextIsReplicated) {
             nextIsReplicated = false;
             // The source made it at some time between its last own commit and now.
-            latestMicros = Math.max(latestMicros + 1, nowMicros.getAsLong());
-            if (latestMicros - freshAsOfMicros > SILENCE_MICROS + TOLERANCE_MICROS) {
-                doubt(position, freshAsOfMicros, describe);
+            long now = nowMicros.getAsLong();
+            latestMicros = Math.max(latestMicros + 1, now);
+            if (latestMicros - heardMicros > SILENCE_MICROS + TOLERANCE_MICROS) {
+                doubt(position, heardMicros, describe);
             }
+            // It came after its origin's commit. That clock may tell the lag, since no answer rests on it.
+            freshAsOfMicros = Math.max(freshAsOfMicros, Math.min(micros, now));
         } else {
             latestMicros = Math.max(latestMicros + 1, micros);
             boolean isLate = latestMicros - micros > TOLERANCE_MICROS;
             freshAsOfMicros = isLate ? micros : latestMicros;
+            heardMicros = freshAsOfMicros;
             if (isLate) {
                 doubt(position, micros, describe);
             }

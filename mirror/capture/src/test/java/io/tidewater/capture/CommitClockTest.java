@@ -14,6 +14,7 @@ import java.util.Random;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 class CommitClockTest {
@@ -41,21 +42,24 @@ class CommitClockTest {
         List<Dated> commits = new ArrayList<>();
         long made = START;
         long passed = START;
+        long known = START;
         for (int i = 0; i < 400; i++) {
             made += random.nextInt(20) == 0 ? random.nextLong(-20 * SECOND, 60 * SECOND) : random.nextLong(3);
             now = made + (random.nextInt(10) == 0 ? random.nextLong(30 * SECOND) : 0);
             if (random.nextInt(10) == 0) {
                 clock.pass(now);
                 passed = Math.max(passed, now);
+                known = now;
             }
             // Where the source's clock goes back just before one of these, nothing tells of that.
-            boolean isReplicated = random.nextInt(5) == 0 && made >= clock.freshAsOfMicros();
+            boolean isReplicated = random.nextInt(5) == 0 && made >= known;
             if (isReplicated) {
                 clock.noteReplicatedCommit();
             }
             long published = date(isReplicated ? random.nextLong(2 * START) : made);
             assertThat(published).isGreaterThan(passed).isGreaterThanOrEqualTo(made);
             passed = published;
+            known = isReplicated ? known : clock.freshAsOfMicros();
             commits.add(new Dated(made, published));
         }
 
@@ -78,6 +82,32 @@ class CommitClockTest {
     }
 
     @Test
+    void aReplicatedCommitIsAsFreshAsItsOriginSaysButNoFresherThanNow() {
+        now += SECOND;
+        assertThat(freshnessOfReplicated(now - 5)).isEqualTo(now - 5);
+        assertThat(freshnessOfReplicated(0)).isEqualTo(now - 5);
+        assertThat(freshnessOfReplicated(now + 60 * SECOND)).isEqualTo(now);
+    }
+
+    @Test
+    void anOriginsClockDoesNotNarrowTheTimesInDoubt() {
+        now += 60 * SECOND;
+        clock.noteReplicatedCommit();
+
+        assertThat(date(now)).isEqualTo(now);
+        assertThat(ClockFall.all(database)).containsExactly(ClockFall.datedLater(new Position(1), START, now));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"60, 0", "0, 60"})
+    void aNewLeaderDatesCommitsAfterTheLastCommitAndTheLastHeartbeat(long commit, long heartbeat) {
+        var published = new Watermark(Position.ZERO, START + commit * SECOND, START + heartbeat * SECOND);
+
+        assertThat(new CommitClock(published, () -> now).date(new Position(1), START, this::describe))
+                .isEqualTo(START + 60 * SECOND + 1);
+    }
+
+    @Test
     void noCommitIsDatedInTheTimeThatARestoreMayHaveLost() {
         long restart = START + 60 * SECOND;
         clock.noteRestart(restart);
@@ -86,6 +116,12 @@ class CommitClockTest {
         assertThat(date(restart + SECOND)).isEqualTo(restart + SECOND);
         describe(AttributeChange.replacingAll(Attributes.NONE));
         assertThat(Downtime.all(database)).containsExactly(new Downtime(new Position(1), START, restart));
+    }
+
+    private long freshnessOfReplicated(long originMicros) {
+        clock.noteReplicatedCommit();
+        var _ = date(originMicros);
+        return clock.freshAsOfMicros();
     }
 
     private long date(long micros) {
