@@ -381,18 +381,22 @@ class FeedTest extends OnEachVersion {
     /** A reader who is still at 0 shares this gap with those who go by time or through Iceberg. */
     @Test
     void aReaderIsToldOfWhatANewTableLosesOnceItHasTakenTheReadersName() throws IOException {
-        rig.sql("CREATE TABLE t (id int PRIMARY KEY); CREATE TABLE u (id int PRIMARY KEY)");
+        rig.sql(
+                "CREATE TABLE t (id int PRIMARY KEY); CREATE TABLE u (id int PRIMARY KEY); CREATE TABLE v (id int PRIMARY KEY)");
         rig.start();
         rig.settled();
         rig.stopCapture();
 
         rig.sql("CREATE TABLE next AS SELECT 1 AS id");
         rig.sql("CREATE TABLE ready AS SELECT 1 AS id; DROP TABLE u; ALTER TABLE ready RENAME TO u");
+        rig.sql(
+                "CREATE TABLE ready AS SELECT 1 AS id; UPDATE ready SET id = 2; DROP TABLE v; ALTER TABLE ready RENAME TO v");
         rig.sql("DROP TABLE t; ALTER TABLE next RENAME TO t", "INSERT INTO t VALUES (7); DELETE FROM t WHERE id = 7");
         rig.startCapture();
 
         Snapshot mirror = rig.assertMirrored();
         assertMissed(mirror, "t", 0);
+        assertMissed(mirror, "v", 0);
         assertThat(FeedReplay.countAfter(mirror, MirrorRig.table(mirror, "u"), 0))
                 .as("it lost nothing under that name")
                 .isEqualTo(2);

@@ -7,6 +7,7 @@ import io.tidewater.postgres.history.Bookmark;
 import io.tidewater.scan.snapshot.Snapshot;
 import io.tidewater.table.schema.TableSchema;
 import io.tidewater.testkit.Eventually;
+import io.tidewater.testkit.KnownBug;
 import io.tidewater.testkit.Slow;
 import io.tidewater.testkit.TestPostgres;
 import java.io.IOException;
@@ -170,6 +171,24 @@ class HeldTableTest {
         assertThat(FeedReplay.countBetween(mirror, hits, 0, before)).isPositive();
         assertThat(FeedReplay.countAfter(mirror, hits, mirror.position().value()))
                 .isZero();
+        FeedReplay.assertLeadsToTable(mirror, hits);
+    }
+
+    @Test
+    @KnownBug(
+            value = "Held changes get the position at which their table opens",
+            failsWith = "no longer has all entries")
+    void aFeedsReaderGoesOnThroughAHoldAndGetsEachChangeAtItsCommit() {
+        long before = start().position().value();
+        rig.sql("DELETE FROM hits WHERE n = 1");
+        rig.awaitProblem("Holding public.hits");
+        rig.sql("INSERT INTO hits VALUES (7); INSERT INTO other VALUES (7)");
+        long committed = awaitPosition();
+        reads.complete(null);
+
+        Snapshot mirror = rig.assertMirrored();
+        assertThat(FeedReplay.countBetween(mirror, MirrorRig.table(mirror, "hits"), before, committed))
+                .isEqualTo(4);
     }
 
     @ParameterizedTest

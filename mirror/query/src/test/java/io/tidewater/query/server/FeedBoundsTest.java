@@ -79,8 +79,11 @@ class FeedBoundsTest {
                 if (table.equals("lapsed")) {
                     ofLapsed.add(got);
                 }
+                // A null bound lets no entry pass, though the other arm of a union may.
+                boolean mayBeNull = due.equals("[]") || bound.overEntries().contains(" UNION SELECT f.id");
                 boolean mayFail = table.equals("lapsed")
-                        && (isPlain ? got.equals(NULL_BOUND) : REFUSALS.contains(got) || got.equals(NULL_BOUND));
+                        && ((got.equals(NULL_BOUND) && (mayBeNull || !isPlain))
+                                || (REFUSALS.contains(got) && !isPlain));
                 if (!got.equals(due) && !mayFail) {
                     faults.add("seed %d: %s in place of %s from %s with %s"
                             .formatted(seed, got, due, bound.overFeedOf(table), bound.parameters()));
@@ -107,6 +110,13 @@ class FeedBoundsTest {
                 "FEED WHERE _commit_time > (SELECT timestamp 'epoch') + LAST * interval '1 microsecond'",
                 "FEED WHERE _position > LAST AND _position % 10 = 0",
                 "FEED JOIN keen_readers ON _position > last WHERE _position > LAST",
+                "FEED WHERE _position > LAST + 1 OR (_position = LAST + 1 AND _sequence > 0)",
+                "FEED WHERE _position > LAST AND _position <= tidewater_position()",
+                "FEED WHERE _commit_time > to_timestamp(LAST / 1e6)",
+                "FEED WHERE _position > LAST AND _position > ALL (SELECT last FROM readers WHERE name = 'stale')",
+                "FEED JOIN \"whole$changes\" USING (_position, id) WHERE _position > LAST",
+                "entries e WHERE EXISTS (SELECT FROM FEED WHERE id = e.id AND _position > (SELECT LAST))",
+                "(TABLE FEED UNION ALL TABLE \"whole$changes\") f WHERE _position > LAST",
                 "views.lapsed WHERE _position > (SELECT LAST)"
             })
     void aPlainBoundStopsOnlyAReaderWhoIsBehind(String rest) {
@@ -201,6 +211,18 @@ class FeedBoundsTest {
             })
     void aReadWithoutALowerBoundGetsWhatIsKept(String query) throws SQLException {
         assertThat(rows(live, query.replace("FEED", "\"lapsed$changes\""))).isNotEmpty();
+    }
+
+    @Test
+    void aPreparedReaderIsCheckedAnewAtEachRun() throws SQLException {
+        rows(
+                live,
+                "PREPARE next(text) AS "
+                        + ofLapsed("FEED WHERE _position > (SELECT last FROM readers WHERE name = $1)", 0));
+
+        assertThat(List.of("prompt", "late", "blank", "ahead", "prompt"))
+                .map(name -> outcome("EXECUTE next('%s')".formatted(name), List.of()))
+                .containsExactly(KEPT, MISSED, NULL_BOUND, "[60, 70]", KEPT);
     }
 
     @Test
