@@ -52,7 +52,7 @@ final class MachineFigures {
     static void register(Metrics metrics) {
         Supplier<Map<String, Double>> figures = Suppliers.memoizeWithExpiration(new MachineFigures()::read, FRESH);
         for (List<String> counters : List.of(
-                Gauges.CORE_SECONDS,
+                Gauges.coreSeconds(),
                 List.of(Gauges.LINK_RECEIVED, Gauges.LINK_SENT, Gauges.DISK_READ, Gauges.DISK_WRITTEN))) {
             counters.forEach(
                     counter -> metrics.watch(counter, () -> figures.get().getOrDefault(counter, 0.0)));

@@ -73,7 +73,6 @@ public final class Gauges {
     public static final String CORES_DISK_WAIT = "cores_disk_wait_seconds_total";
     public static final String CORES_STOLEN = "cores_stolen_seconds_total";
     public static final String CORES_IDLE = "cores_idle_seconds_total";
-    public static final List<String> CORE_SECONDS = List.of(CORES_BUSY, CORES_DISK_WAIT, CORES_STOLEN, CORES_IDLE);
     /** Every node: bytes between its machine and others. */
     public static final String LINK_RECEIVED = "link_received_bytes_total";
 
@@ -92,4 +91,9 @@ public final class Gauges {
     public static final String LONGEST_PAUSE = PAUSE + "_p99_seconds";
 
     private Gauges() {}
+
+    /** Together they are all of the cores' time. */
+    public static List<String> coreSeconds() {
+        return List.of(CORES_BUSY, CORES_DISK_WAIT, CORES_STOLEN, CORES_IDLE);
+    }
 }

@@ -63,7 +63,7 @@ public record Usage(
     private static Usage of(List<Sample> window, Role role, int nodes) {
         double seconds = Math.max(1, window.getLast().time() - window.getFirst().time()) / (double) Micros.SECOND;
         ToDoubleFunction<String> rate = counter -> Timeline.growth(window, counter, role) / seconds;
-        double allCores = Gauges.CORE_SECONDS.stream().mapToDouble(rate).sum();
+        double allCores = Gauges.coreSeconds().stream().mapToDouble(rate).sum();
         ToDoubleFunction<String> percent =
                 counter -> Figures.rounded(100 * rate.applyAsDouble(counter) / Math.max(allCores, 1e-9));
         ToDoubleFunction<String> megabytes = counter -> Figures.rounded(rate.applyAsDouble(counter) / nodes / 1e6);
