@@ -67,6 +67,7 @@ class StreamingDifferentialTest {
             true; true; c.quantity > 4; c.category LIKE '%o%'; c.amount > p.weight OR c.flag; c.id + 0 > 2900; c.id + 0 < 0; upper(c.sku) < 'SKU-5' AND NOT c.flag;
             c.parent IN (SELECT id * 2 FROM parents); c.quantity NOT IN (SELECT kind FROM kinds); c.quantity > ALL (SELECT kind FROM kinds);
             EXISTS (SELECT FROM parents o WHERE o.id = c.parent + 1 AND o.weight > c.amount / 20); NOT EXISTS (SELECT FROM kinds o WHERE o.id = c.quantity);
+            c.parent + 0 IN (1, 2, 3, 5, 8, 13, 21, 34, 55, 89, 144, 233); c.amount + 0 <> ALL ('{1, 2.5, 3.25, 4.125, 5, 6, 7, 8, 9, 10}'); c.quantity + 0 <> ALL ('{1, NULL}');
             c.amount > (SELECT avg(weight) FROM parents); c.amount < (SELECT sum(o.weight) / 2 FROM parents o WHERE o.kind = c.quantity)""";
 
     private static final String VALUES = """

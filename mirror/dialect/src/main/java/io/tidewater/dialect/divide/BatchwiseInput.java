@@ -1,5 +1,6 @@
 package io.tidewater.dialect.divide;
 
+import io.tidewater.dialect.plan.Core;
 import io.tidewater.dialect.analysis.scope.Sequence;
 import io.tidewater.dialect.plan.Aggregate;
 import io.tidewater.dialect.plan.Barrier;
@@ -30,7 +31,7 @@ public record BatchwiseInput(List<Plan.Scan> divisible, List<Plan.Scan> all) {
                 || Steps.parts(steps.stream()
                                 .filter(step -> !(step instanceof Plan.Scan))
                                 .toList())
-                        .anyMatch(BatchwiseInput::needsOneThread)) {
+                        .anyMatch(part -> needsOneThread(part) || searchesComputedArray(part))) {
             return Optional.empty();
         }
         List<Plan> places = new ArrayList<>();
@@ -53,6 +54,11 @@ public record BatchwiseInput(List<Plan.Scan> divisible, List<Plan.Scan> all) {
         return part instanceof Expr.Hosted
                 || Sequence.isPlace(part)
                 || (part instanceof Call call && call.operation().isVolatile());
+    }
+
+    /** It may be as long as a table, and would be read again for each batch. */
+    private static boolean searchesComputedArray(Expr part) {
+        return part.isCallOf(Core.IN_ARRAY) && !part.children().getLast().isKnownEarly();
     }
 
     private static Stream<Plan.Scan> divisible(Plan step) {

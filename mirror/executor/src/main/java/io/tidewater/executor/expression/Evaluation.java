@@ -1,5 +1,7 @@
 package io.tidewater.executor.expression;
 
+import io.tidewater.executor.vector.Rows;
+import io.tidewater.executor.kernel.ListSearch;
 import io.tidewater.base.Work;
 import io.tidewater.dialect.plan.Evaluator;
 import io.tidewater.executor.vector.Arena;
@@ -17,7 +19,8 @@ public class Evaluation {
     private final Evaluator evaluator;
     private @Nullable Vector[] remembered = new Vector[8];
     private final IdentityHashMap<Computation, PerEntry.Results> ofEntries = new IdentityHashMap<>(0);
-    private long temporaryBytes;
+    private final IdentityHashMap<Computation, ListSearch> searches = new IdentityHashMap<>(0);
+private long temporaryBytes;
 
     /** @param evaluator computes what is known early */
     public Evaluation(Evaluator evaluator) {
@@ -39,6 +42,11 @@ public class Evaluation {
             remembered[place] = known;
         }
         return known;
+    }
+
+    /** @param list gives the same whatever the rows */
+    final ListSearch searchOf(Computation list, Rows rows) {
+        return searches.computeIfAbsent(list, _ -> new ListSearch(list.compute(rows, this)));
     }
 
     final PerEntry.Results resultsOf(Computation function) {

@@ -149,6 +149,8 @@ public final class ExpressionCompiler {
                 return of(Core.when(arguments.getFirst(), Core.TRUE, otherwise));
             } else if (call.isCallOf(Core.IN)) {
                 return inList(arguments.getFirst(), arguments.subList(1, arguments.size()));
+            } else if (call.isCallOf(Core.IN_ARRAY) && arguments.getLast().isKnownEarly()) {
+                return inArray(arguments.getFirst(), arguments.getLast());
             }
             Optional<Expr> direct = CollatedFunctions.withoutKeys(call);
             if (direct.isPresent()) {
@@ -156,6 +158,11 @@ public final class ExpressionCompiler {
             }
             var function = VectorFunction.of(withoutNumericKeys(call));
             return new Application(function, of(function.operands()));
+        }
+
+        /** A null array leaves every row unknown, as one null element does. */
+        private Computation inArray(Expr value, Expr array) {
+            return new InList(of(value), once(evaluator -> evaluator.value(array) instanceof List<?> elements ? Vector.of(value.type(), elements) : Vector.repeat(value.type(), null, 1)));
         }
 
         private Computation inList(Expr value, List<Expr> candidates) {

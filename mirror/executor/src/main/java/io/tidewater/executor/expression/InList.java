@@ -9,13 +9,14 @@ import io.tidewater.executor.vector.Vector;
 record InList(Computation value, Computation candidates) implements Computation {
     @Override
     public Vector compute(Rows rows, Evaluation run) {
-        return ListSearch.truths(value.compute(rows, run), candidates.compute(rows, run));
+        Vector values = value.compute(rows, run);
+return run.searchOf(candidates, rows).truths(values);
     }
 
     @Override
     public int[] select(Rows rows, Evaluation run) {
         Vector values = value.compute(rows, run);
-        int[] found = ListSearch.select(values, candidates.compute(rows, run));
+        int[] found = run.searchOf(candidates, rows).select(values);
         return values.size() == 1 && found.length == 1 ? Selections.all(rows.size()) : found;
     }
 }

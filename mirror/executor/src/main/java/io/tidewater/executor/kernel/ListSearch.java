@@ -1,5 +1,6 @@
 package io.tidewater.executor.kernel;
 
+import io.tidewater.executor.key.KeyTable;
 import io.tidewater.base.Work;
 import io.tidewater.dialect.type.SqlType;
 import io.tidewater.executor.key.Groups;
@@ -20,12 +21,19 @@ public final class ListSearch {
     /** With no more rows or candidates than this, each row is compared with each candidate. */
     private static final int FEW = 8;
 
-    private ListSearch() {}
+    private final Vector candidates;
+    private final boolean hasNull;
+    private KeyTable.@Nullable Finder finder;
 
-    public static Vector truths(Vector values, Vector candidates) {
-        int[] found = select(values, candidates);
+    /** It serves one thread. */
+    public ListSearch(Vector candidates) {
+        this.candidates = candidates;
+        hasNull = Selections.whereNull(candidates, candidates.size()).length > 0;
+    }
+
+    public Vector truths(Vector values) { int[] found = select(values);
         long[] unknown = candidates.size() == 0 ? null : values.nulls();
-        if (Selections.whereNull(candidates, candidates.size()).length > 0) {
+        if (hasNull) {
             unknown = Bits.allocate(values.size());
             for (int row : Selections.others(found, values.size())) {
                 Bits.set(unknown, row);
@@ -35,19 +43,19 @@ public final class ListSearch {
     }
 
     /** The rows that equal a candidate. */
-    public static int[] select(Vector values, Vector candidates) {
-        Work.step((long) values.size() + candidates.size());
+    public int[] select(Vector values) { Work.step(values.size());
         if (values instanceof ByteValues texts && texts.hasFewEntries()) {
-            return Selections.without(texts.rowsWith(select(texts.entries(), candidates)), texts.nulls());
-        } else if (Math.min(values.size(), candidates.size()) > FEW) {
-            return hashed(values, candidates);
-        } else if (values.representation() == Representation.INTEGER && candidates.nulls() == null) {
+            return Selections.without(texts.rowsWith(select(texts.entries())), texts.nulls());
+        } else if (finder != null || Math.min(values.size(), candidates.size()) > FEW) {
+            return lookedUp(values);
+        }
+        Work.step(candidates.size());
+        if (values.representation() == Representation.INTEGER && candidates.nulls() == null) {
             return ofIntegers((LongValues) values, (LongValues) candidates);
         }
-        int[] rows = Arena.ints(values.size());
+        int[] rows = Arena.atLeastInts(values.size());
         int count = 0;
-        for (int row = 0; row < rows.length; row++) {
-            rows[count] = row;
+        for (int row = 0; row < values.size(); row++) { rows[count] = row;
             count += !values.isNull(row) && isAmong(values, row, candidates) ? 1 : 0;
         }
         return Selections.first(rows, count);
@@ -77,28 +85,17 @@ public final class ListSearch {
         return false;
     }
 
-    private static int[] hashed(Vector values, Vector candidates) {
-        long[] candidateHashes = new long[candidates.size()];
-        long[] hashes = Arena.zeroLongs(values.size());
-        candidates.hashInto(candidateHashes);
-        values.hashInto(hashes);
-        int[] table = new int[4 * Integer.highestOneBit(candidates.size())];
-        for (int candidate = 0; candidate < candidates.size(); candidate++) {
-            table[slot(table, candidates, candidateHashes[candidate], candidates, candidate)] = candidate + 1;
+    private int[] lookedUp(Vector values) {
+        if (finder == null) {
+            var table = new KeyTable();
+            var _ = table.add(List.of(candidates));
+            finder = table.finder();
         }
-        return Selections.where(
-                row -> !values.isNull(row) && table[slot(table, candidates, hashes[row], values, row)] != 0,
-                values.size());
+        int[] numbers = finder.find(List.of(values));
+        return Selections.without(Selections.where(row -> numbers[row] >= 0, values.size()), values.nulls());
     }
 
-    /** Where the table has the number, from 1, of a candidate that equals the row; or else where it would. */
-    private static int slot(int[] table, Vector candidates, long hash, Vector values, int row) {
-        int slot = (int) hash & (table.length - 1);
-        while (table[slot] != 0 && !values.same(row, candidates, table[slot] - 1)) {
-            slot = (slot + 1) & (table.length - 1);
-        }
-        return slot;
-    }
+    
 
     static Vector inArrays(Operands in, SqlType type) {
         Vector values = in.get(0);
@@ -124,7 +121,7 @@ public final class ListSearch {
 
     private static Vector inArray(Vector values, @Nullable Object array, SqlType type) {
         return array instanceof List<?> candidates
-                ? truths(values, Vector.of(type, candidates))
+                ? new ListSearch(Vector.of(type, candidates)).truths(values)
                 : Vector.repeat(SqlType.BOOL, null, values.size());
     }
 }
