@@ -29,6 +29,7 @@ class TimeStepsTest {
             TimeField unit = TimeField.values()[random.nextInt(10)];
             for (TimeSteps steps : List.of(
                     new TimeSteps.ToLocal(clock),
+                    new TimeSteps.Day(),
                     new TimeSteps.Truncation(unit, clock),
                     new TimeSteps.LocalTruncation(unit),
                     new TimeSteps.Binning(
@@ -42,6 +43,6 @@ class TimeStepsTest {
                 }
             }
         }
-        assertThat(narrowed).isGreaterThan(9000);
+        assertThat(narrowed).isGreaterThan(12_000);
     }
 }

@@ -1,11 +1,11 @@
 package io.tidewater.dialect.divide;
 
-import io.tidewater.dialect.plan.Core;
 import io.tidewater.dialect.analysis.scope.Sequence;
 import io.tidewater.dialect.plan.Aggregate;
 import io.tidewater.dialect.plan.Barrier;
 import io.tidewater.dialect.plan.Call;
 import io.tidewater.dialect.plan.CommonTable;
+import io.tidewater.dialect.plan.Core;
 import io.tidewater.dialect.plan.Expr;
 import io.tidewater.dialect.plan.Plan;
 import java.util.ArrayList;

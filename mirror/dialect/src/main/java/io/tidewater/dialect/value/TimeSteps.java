@@ -25,6 +25,19 @@ public sealed interface TimeSteps extends LongUnaryOperator {
         }
     }
 
+    record Day() implements TimeSteps {
+        @Override
+        public long applyAsLong(long micros) {
+            return Timestamps.day(micros);
+        }
+
+        @Override
+        public LongUnaryOperator between(long least, long greatest) {
+            long day = applyAsLong(least);
+            return day == applyAsLong(greatest) ? _ -> day : Timestamps::day;
+        }
+    }
+
     record Truncation(TimeField unit, WallClock clock) implements TimeSteps {
         @Override
         public long applyAsLong(long instant) {

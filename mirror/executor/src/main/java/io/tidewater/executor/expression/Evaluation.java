@@ -1,10 +1,10 @@
 package io.tidewater.executor.expression;
 
-import io.tidewater.executor.vector.Rows;
-import io.tidewater.executor.kernel.ListSearch;
 import io.tidewater.base.Work;
 import io.tidewater.dialect.plan.Evaluator;
+import io.tidewater.executor.kernel.ListSearch;
 import io.tidewater.executor.vector.Arena;
+import io.tidewater.executor.vector.Rows;
 import io.tidewater.executor.vector.Vector;
 import java.util.Arrays;
 import java.util.IdentityHashMap;
@@ -20,7 +20,7 @@ public class Evaluation {
     private @Nullable Vector[] remembered = new Vector[8];
     private final IdentityHashMap<Computation, PerEntry.Results> ofEntries = new IdentityHashMap<>(0);
     private final IdentityHashMap<Computation, ListSearch> searches = new IdentityHashMap<>(0);
-private long temporaryBytes;
+    private long temporaryBytes;
 
     /** @param evaluator computes what is known early */
     public Evaluation(Evaluator evaluator) {

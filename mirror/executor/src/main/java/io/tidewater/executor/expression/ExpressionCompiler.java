@@ -162,7 +162,11 @@ public final class ExpressionCompiler {
 
         /** A null array leaves every row unknown, as one null element does. */
         private Computation inArray(Expr value, Expr array) {
-            return new InList(of(value), once(evaluator -> evaluator.value(array) instanceof List<?> elements ? Vector.of(value.type(), elements) : Vector.repeat(value.type(), null, 1)));
+            return new InList(
+                    of(value),
+                    once(evaluator -> evaluator.value(array) instanceof List<?> elements
+                            ? Vector.of(value.type(), elements)
+                            : Vector.repeat(value.type(), null, 1)));
         }
 
         private Computation inList(Expr value, List<Expr> candidates) {

@@ -1,6 +1,5 @@
 package io.tidewater.executor.expression;
 
-import io.tidewater.executor.kernel.ListSearch;
 import io.tidewater.executor.vector.Rows;
 import io.tidewater.executor.vector.Selections;
 import io.tidewater.executor.vector.Vector;
@@ -10,7 +9,7 @@ record InList(Computation value, Computation candidates) implements Computation 
     @Override
     public Vector compute(Rows rows, Evaluation run) {
         Vector values = value.compute(rows, run);
-return run.searchOf(candidates, rows).truths(values);
+        return run.searchOf(candidates, rows).truths(values);
     }
 
     @Override

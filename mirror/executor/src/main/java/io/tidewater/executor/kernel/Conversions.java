@@ -3,6 +3,7 @@ package io.tidewater.executor.kernel;
 import com.google.common.math.DoubleMath;
 import io.tidewater.dialect.type.Kind;
 import io.tidewater.dialect.type.SqlType;
+import io.tidewater.dialect.value.TimeSteps;
 import io.tidewater.dialect.value.Timestamps;
 import io.tidewater.executor.vector.LongValues;
 import io.tidewater.executor.vector.Representation;
@@ -96,7 +97,7 @@ final class Conversions {
             case INT2 -> within(result, Short.MIN_VALUE, Short.MAX_VALUE);
             case INT4 -> within(result, Integer.MIN_VALUE, Integer.MAX_VALUE);
             case TIMESTAMP, TIMESTAMPTZ -> areTimestamps(result) ? result : null;
-            case DATE -> areTimestamps(result) ? mapped(Representation.DATE, result, Timestamps::day) : null;
+            case DATE -> areTimestamps(result) ? mapped(Representation.DATE, result, new TimeSteps.Day()) : null;
             case INT8, NUMERIC, FLOAT4, FLOAT8, TIME -> result;
             default -> null;
         };

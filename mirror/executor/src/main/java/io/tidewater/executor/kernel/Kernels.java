@@ -25,7 +25,6 @@ import io.tidewater.dialect.plan.PrimitiveBody.TextRewrite;
 import io.tidewater.dialect.plan.PrimitiveBody.TextTest;
 import io.tidewater.dialect.type.Kind;
 import io.tidewater.dialect.type.SqlType;
-import io.tidewater.dialect.value.TimeSteps;
 import io.tidewater.dialect.value.Timestamps;
 import io.tidewater.executor.vector.Arena;
 import io.tidewater.executor.vector.ByteValues;
@@ -35,13 +34,10 @@ import io.tidewater.executor.vector.Selections;
 import io.tidewater.executor.vector.Vector;
 import io.tidewater.table.vector.Bits;
 import java.util.Optional;
-import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the loop for a call. */
 final class Kernels {
-    /** Their bounds would cost more than they save. */
-    private static final int FEW_TIMES = 16;
 
     private Kernels() {}
 
@@ -179,7 +175,7 @@ final class Kernels {
         long[] nulls = in.nulls();
         long[] out;
         if (in.areUniformExcept(function.subject())) {
-            out = Loops.map(subject, forValues(function.given().apply(in.row(0)), subject));
+            out = Loops.map(subject, function.given().apply(in.row(0)));
         } else {
             out = Arena.longs(in.size());
             for (int row = 0; row < in.size(); row++) {
@@ -193,22 +189,6 @@ final class Kernels {
         return function.partial() && hasNone(out, in.size())
                 ? null
                 : new LongValues(Representation.INTEGER, in.size(), out, nulls);
-    }
-
-    private static LongUnaryOperator forValues(LongUnaryOperator function, LongValues subject) {
-        if (!(function instanceof TimeSteps steps) || subject.size() < FEW_TIMES) {
-            return function;
-        }
-        long[] values = subject.values();
-        long least = Long.MAX_VALUE;
-        long greatest = Long.MIN_VALUE;
-        for (int row = 0, size = subject.size(); row < size; row++) {
-            if (!subject.isNull(row)) {
-                least = Math.min(least, values[row]);
-                greatest = Math.max(greatest, values[row]);
-            }
-        }
-        return least > greatest ? function : steps.between(least, greatest);
     }
 
     /** A null row may seem to, which only costs time. */

@@ -1,9 +1,9 @@
 package io.tidewater.executor.kernel;
 
-import io.tidewater.executor.key.KeyTable;
 import io.tidewater.base.Work;
 import io.tidewater.dialect.type.SqlType;
 import io.tidewater.executor.key.Groups;
+import io.tidewater.executor.key.KeyTable;
 import io.tidewater.executor.key.Partners;
 import io.tidewater.executor.vector.Appender;
 import io.tidewater.executor.vector.Arena;
@@ -31,7 +31,8 @@ public final class ListSearch {
         hasNull = Selections.whereNull(candidates, candidates.size()).length > 0;
     }
 
-    public Vector truths(Vector values) { int[] found = select(values);
+    public Vector truths(Vector values) {
+        int[] found = select(values);
         long[] unknown = candidates.size() == 0 ? null : values.nulls();
         if (hasNull) {
             unknown = Bits.allocate(values.size());
@@ -43,7 +44,8 @@ public final class ListSearch {
     }
 
     /** The rows that equal a candidate. */
-    public int[] select(Vector values) { Work.step(values.size());
+    public int[] select(Vector values) {
+        Work.step(values.size());
         if (values instanceof ByteValues texts && texts.hasFewEntries()) {
             return Selections.without(texts.rowsWith(select(texts.entries())), texts.nulls());
         } else if (finder != null || Math.min(values.size(), candidates.size()) > FEW) {
@@ -55,7 +57,8 @@ public final class ListSearch {
         }
         int[] rows = Arena.atLeastInts(values.size());
         int count = 0;
-        for (int row = 0; row < values.size(); row++) { rows[count] = row;
+        for (int row = 0; row < values.size(); row++) {
+            rows[count] = row;
             count += !values.isNull(row) && isAmong(values, row, candidates) ? 1 : 0;
         }
         return Selections.first(rows, count);
@@ -94,8 +97,6 @@ public final class ListSearch {
         int[] numbers = finder.find(List.of(values));
         return Selections.without(Selections.where(row -> numbers[row] >= 0, values.size()), values.nulls());
     }
-
-    
 
     static Vector inArrays(Operands in, SqlType type) {
         Vector values = in.get(0);

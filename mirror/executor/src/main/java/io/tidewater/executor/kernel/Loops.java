@@ -1,8 +1,10 @@
 package io.tidewater.executor.kernel;
 
 import com.google.common.io.Resources;
+import io.tidewater.dialect.value.TimeSteps;
 import io.tidewater.executor.vector.Arena;
 import io.tidewater.executor.vector.LongValues;
+import io.tidewater.table.vector.Bits;
 import java.io.IOException;
 import java.lang.invoke.MethodHandles;
 import java.util.function.DoubleBinaryOperator;
@@ -20,6 +22,9 @@ import org.jspecify.annotations.Nullable;
  */
 interface Loops {
     int MIN_ROWS_FOR_COPY = 256;
+
+    /** Their bounds would cost more than they save. */
+    int FEW_TIMES = 16;
 
     Loops SHARED = new PlainLoops();
 
@@ -61,10 +66,28 @@ interface Loops {
         return rows < MIN_ROWS_FOR_COPY ? SHARED : COPIES.get(function.getClass());
     }
 
-    static long[] map(LongValues in, LongUnaryOperator function) {
+    static long[] map(LongValues in, LongUnaryOperator general) {
+        LongUnaryOperator function = forValues(general, in);
         long[] out = Arena.longs(in.size());
         of(function, in.size()).mapLongs(function, in.values(), in.nulls(), out, in.size());
         return out;
+    }
+
+    private static LongUnaryOperator forValues(LongUnaryOperator function, LongValues subject) {
+        if (!(function instanceof TimeSteps steps) || subject.size() < FEW_TIMES) {
+            return function;
+        }
+        long[] values = subject.values();
+        long least = Long.MAX_VALUE;
+        long greatest = Long.MIN_VALUE;
+        long[] nulls = subject.nulls();
+        for (int row = 0, size = subject.size(); row < size; row++) {
+            if (nulls == null || !Bits.get(nulls, row)) {
+                least = Math.min(least, values[row]);
+                greatest = Math.max(greatest, values[row]);
+            }
+        }
+        return least > greatest ? function : steps.between(least, greatest);
     }
 
     /** Either operand may be uniform. */

@@ -17,6 +17,7 @@ final class BytesNumbering implements ColumnNumbering {
     private static final long MULTIPLIER = 0x9e3779b97f4a7c15L;
     private static final int ROWS_AT_A_TIME = 256;
     private static final int BYTES_BETWEEN_STEPS = 1 << 16;
+    private static final int SAMPLED_ROWS = 32;
     private static final int FIRST_ROOM = 16;
     private static final int SHORT_BYTES = 2 * Long.BYTES;
 
@@ -52,7 +53,11 @@ final class BytesNumbering implements ColumnNumbering {
     private void number(ByteValues values, int[] numbers, EntryMap known, boolean adds) {
         Codes codes = values.dictionaryCodes();
         if (codes == null || !codes.mayRepeat()) {
-            numberRows(values, numbers, adds);
+            if (comesInStretches(values)) {
+                numberStretches(values, numbers, adds);
+            } else {
+                numberRows(values, numbers, adds);
+            }
             return;
         }
         known.map(codes, numbers, fresh -> {
@@ -60,6 +65,29 @@ final class BytesNumbering implements ColumnNumbering {
             numberRows((ByteValues) values.take(fresh), ofFresh, adds);
             return ofFresh;
         });
+    }
+
+    /** Going by its first rows. The keys of children do. */
+    private static boolean comesInStretches(ByteValues values) {
+        int repeats = 0;
+        for (int row = 1; values.size() > SAMPLED_ROWS && row <= SAMPLED_ROWS; row++) {
+            repeats += values.same(row, values, row - 1) ? 1 : 0;
+        }
+        return repeats > SAMPLED_ROWS / 2;
+    }
+
+    private void numberStretches(ByteValues values, int[] numbers, boolean adds) {
+        int[] firstRows = Arena.atLeastInts(values.size());
+        int count = values.stretches(firstRows);
+        int[] ofStretches = Arena.atLeastInts(count);
+        numberRows((ByteValues) values.take(firstRows, count), ofStretches, adds);
+        for (int stretch = 0; stretch < count; stretch++) {
+            Arrays.fill(
+                    numbers,
+                    firstRows[stretch],
+                    stretch + 1 < count ? firstRows[stretch + 1] : values.size(),
+                    ofStretches[stretch]);
+        }
     }
 
     /** Each step is a loop of its own, so that the processor waits for the memory of many rows at once. */

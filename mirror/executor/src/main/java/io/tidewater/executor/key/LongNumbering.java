@@ -41,6 +41,11 @@ final class LongNumbering {
         if (density.isDueAfter(size) && hashedKeys != null) {
             arrange(values, 0, nulls == null ? size : Bits.nextSet(nulls, 0, size));
         }
+        if (nulls == null && size > 1 && areAlike(values, size)) {
+            add(values, null, 1, numbers);
+            Arrays.fill(numbers, 1, size, numbers[0]);
+            return;
+        }
         for (int row = 0; row < size; row++) {
             int end = nulls == null ? size : Bits.nextSet(nulls, row, size);
             while ((row = addWhileRoom(values, row, end, numbers)) < end) {
@@ -51,6 +56,19 @@ final class LongNumbering {
                 numbers[row] = numberOfNull;
             }
         }
+    }
+
+    /** As the days of a block mostly are. */
+    private static boolean areAlike(long[] values, int size) {
+        long first = values[0];
+        if (values[size - 1] != first || values[size / 2] != first) {
+            return false;
+        }
+        long differences = 0;
+        for (int row = 0; row < size; row++) {
+            differences |= values[row] ^ first;
+        }
+        return differences == 0;
     }
 
     private int addWhileRoom(long[] values, int from, int to, int[] numbers) {

@@ -184,6 +184,28 @@ public final class ByteValues extends Vector {
         return offsets[entryCount] - offsets[0] + (long) entryCount < rowBytes;
     }
 
+    /** Writes the first row of each stretch of rows that are not distinct, and gives their number. It has at least one row. */
+    public int stretches(int[] firstRows) {
+        firstRows[0] = 0;
+        int count = 1;
+        if (representation == Representation.UUID && nulls == null) {
+            for (int row = 1; row < size; row++) {
+                int at = start(row);
+                int before = start(row - 1);
+                long change = (Utf8Spans.word(data, at) ^ Utf8Spans.word(data, before))
+                        | (Utf8Spans.word(data, at + Long.BYTES) ^ Utf8Spans.word(data, before + Long.BYTES));
+                firstRows[count] = row;
+                count += (int) ((change | -change) >>> 63);
+            }
+            return count;
+        }
+        for (int row = 1; row < size; row++) {
+            firstRows[count] = row;
+            count += same(row, this, row - 1) ? 0 : 1;
+        }
+        return count;
+    }
+
     public int entry(int row) {
         return codes == null ? row : codes[row];
     }

@@ -424,6 +424,7 @@ final class LongColumn implements DecodedColumn {
             case 2 -> unpack(packed, first, 2, min, count, ranks);
             case 3 -> unpack(packed, first, 3, min, count, ranks);
             case 4 -> unpack(packed, first, 4, min, count, ranks);
+            case 5 -> unpack(packed, first, 5, min, count, ranks);
             default -> {
                 for (int i = 0; i < count; i++) {
                     ranks[i] = rank(first + i);
