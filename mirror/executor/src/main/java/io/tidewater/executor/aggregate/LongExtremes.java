@@ -82,7 +82,7 @@ final class LongExtremes implements Accumulator {
     @Override
     public Vector results(int groups) {
         reserve(groups);
-        long[] nulls = Bits.nextSet(lacking, 0, groups) < groups ? lacking : null;
+        long[] nulls = Bits.nextSet(lacking, 0, groups) < groups ? Bits.take(lacking, Selections.all(groups)) : null;
         Vector longs = representation == Representation.DECIMAL
                 ? LongValues.decimals(groups, bestValues, nulls, Math.max(scale, 0), null)
                 : new LongValues(representation, groups, bestValues, nulls);
