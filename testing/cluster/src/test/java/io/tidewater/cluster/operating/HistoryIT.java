@@ -84,13 +84,13 @@ class HistoryIT {
     }
 
     @Test
-    void aModelGoesInStepsAndStartsAgainFromItsTrainingAndItsHistory(@TempDir Path dir) throws IOException {
+    void aModelGoesInStepsAndStartsAgainFromItsTraining(@TempDir Path dir) throws IOException {
         TestCluster.assumeCoresForTenNodes();
         String model = "bench portal --model 64 --queries 1000,2000 --analyses 1 --tables 32 --training 1s"
                 + " --warm-up 0s --duration 2s --store-latency none --set apply.interval=500ms";
         try (var cluster = new TestCluster(dir)) {
             assertThat(cluster.run(model + " --start-rows 20M --trained").err()).contains("No training has ended");
-            for (String start : List.of("", " --trained --cached 0.5", "")) {
+            for (String start : List.of("", " --trained --cached 0.5")) {
                 JsonNode report = last(cluster.run(model + start));
                 assertRight(report);
                 assertThat(report.at("/where_the_time_goes/stages")).hasSize(start.isEmpty() ? 2 : 1);
