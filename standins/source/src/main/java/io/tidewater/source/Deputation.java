@@ -15,7 +15,7 @@ final class Deputation {
     /** A follower that fell behind would probably do so again. */
     static final Duration DISGRACE = Duration.ofMinutes(1);
 
-    /** Handing over loses the work in hand, so the leader first catches up, or tries to for {@link #LONGEST_LAG}. */
+    /** Handing over loses the work in hand, so the leader first catches up. */
     private static final Duration CAUGHT_UP = Duration.ofMillis(1500);
 
     private final Map<String, Long> dismissedAt = new HashMap<>();
@@ -27,18 +27,9 @@ final class Deputation {
 
     private long awaitedSince;
     private boolean keepsUp;
-    private long keptUpAt;
-    private long lastPublished;
-    private long progressedAt;
-    /** How long the metalog took to reach the position that was awaited before. */
-    private long lastLag;
-    /** How far behind capture was when the candidate was chosen. */
-    private long inheritedLag;
 
     Deputation(long now) {
         awaitedSince = now;
-        keptUpAt = now;
-        progressedAt = now;
     }
 
     /** Takes a follower's offer, and returns whether it is the deputy. */
@@ -46,10 +37,9 @@ final class Deputation {
         Long dismissed = dismissedAt.get(follower);
         if (candidate == null
                 && mayHandOver
-                && (keepsUp || isOverworked(now))
+                && keepsUp
                 && (dismissed == null || now - dismissed > DISGRACE.toNanos())) {
             candidate = follower;
-            inheritedLag = keepsUp ? 0 : Math.max(lastLag, now - awaitedSince);
         }
         if (!follower.equals(candidate)) {
             return false;
@@ -62,17 +52,10 @@ final class Deputation {
     synchronized boolean review(long position, long published, long now) {
         long lag = now - awaitedSince;
         keepsUp = lag < CAUGHT_UP.toNanos() && (keepsUp || published >= awaited);
-        keptUpAt = keepsUp ? now : keptUpAt;
-        inheritedLag = keepsUp ? 0 : inheritedLag;
-        if (published > lastPublished || published >= awaited) {
-            lastPublished = published;
-            progressedAt = now;
-        }
         if (published >= awaited) {
-            lastLag = lag;
             awaited = position;
             awaitedSince = now;
-        } else if (candidate != null && Math.max(lag - inheritedLag, now - progressedAt) > LONGEST_LAG.toNanos()) {
+        } else if (candidate != null && lag > LONGEST_LAG.toNanos()) {
             dismissedAt.put(candidate, now);
             dismiss();
         }
@@ -89,10 +72,5 @@ final class Deputation {
     synchronized void dismiss() {
         candidate = null;
         appointed = false;
-    }
-
-    /** A leader that publishes but stays behind needs the cores most. One that publishes nothing has to find out why. */
-    private boolean isOverworked(long now) {
-        return now - keptUpAt > LONGEST_LAG.toNanos() && now - progressedAt < CAUGHT_UP.toNanos();
     }
 }

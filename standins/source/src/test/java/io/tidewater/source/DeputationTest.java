@@ -37,44 +37,6 @@ class DeputationTest {
         assertThat(pass(Deputation.DISGRACE, true, "a")).isTrue();
     }
 
-    @Test
-    void aLeaderThatCannotCatchUpHandsOverAndItsDeputyHasTimeForTheBacklog() {
-        assertThat(passBehind(Duration.ofSeconds(20), Duration.ofSeconds(8))).isFalse();
-        assertThat(passBehind(Duration.ofSeconds(1), Duration.ofSeconds(8), "a"))
-                .isTrue();
-        assertThat(passBehind(Duration.ofMinutes(1), Duration.ofSeconds(8), "a"))
-                .isTrue();
-    }
-
-    @Test
-    void aLeaderThatPublishesNothingKeepsCapture() {
-        assertThat(pass(Duration.ofSeconds(20), false)).isFalse();
-        assertThat(pass(Duration.ofSeconds(1), false, "a")).isFalse();
-    }
-
-    @Test
-    void aDeputyThatFallsFurtherBehindThanItsLeaderIsDismissed() {
-        assertThat(passBehind(Duration.ofSeconds(20), Duration.ofSeconds(8))).isFalse();
-        assertThat(passBehind(Duration.ofSeconds(1), Duration.ofSeconds(8), "a"))
-                .isTrue();
-        // It publishes one position for every four that are committed.
-        boolean delegated = true;
-        for (int step = 0; step < 400; step++) {
-            published += step % 4 == 0 ? 1 : 0;
-            delegated = pass(STEP, false, "a");
-        }
-        assertThat(delegated).isFalse();
-    }
-
-    private boolean passBehind(Duration time, Duration lag, String... offering) {
-        boolean delegated = false;
-        for (long steps = time.dividedBy(STEP); steps > 0; steps--) {
-            published = Math.max(0, position - lag.dividedBy(STEP));
-            delegated = pass(STEP, false, offering);
-        }
-        return delegated;
-    }
-
     /** Returns whether a follower captures at the end. */
     private boolean pass(Duration time, boolean publishing, String... offering) {
         boolean delegated = false;
