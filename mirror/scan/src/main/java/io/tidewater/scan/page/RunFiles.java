@@ -46,7 +46,6 @@ final class RunFiles {
     int retainLive(long[] places, long[] fileRows, int count, Buffers buffers, RowsByFile.@Nullable Stretches noted) {
         int[] starts = buffers.places;
         int stretches = findStretches(places, fileRows, count, starts);
-        buffers.numbers[0] = touch(places, fileRows, starts, stretches);
         int[] rows = buffers.rows;
         int kept = 0;
         for (int i = 0; i < stretches; i++) {
@@ -56,7 +55,8 @@ final class RunFiles {
             if (files[place] == null) {
                 continue;
             }
-            Deleted deleted = Objects.requireNonNull(deletes[place]);
+            Deleted deleted = deletes[place];
+            deleted = deleted != null ? deleted : load(place, places, from, count);
             int first = (int) fileRows[from];
             if (noted != null) {
                 noted.add(deleted.file, first, length);
@@ -89,24 +89,8 @@ final class RunFiles {
         return stretches;
     }
 
-    /** Loads the deletes that are missing, and reads the sieves in a loop so short that its cache misses overlap. The result means nothing. */
-    private long touch(long[] places, long[] fileRows, int[] starts, int stretches) {
-        long sum = 0;
-        for (int i = 0; i < stretches; i++) {
-            int place = (int) places[starts[i]];
-            Deleted deleted = deletes[place];
-            if (deleted != null) {
-                int row = (int) fileRows[starts[i]];
-                sum += deleted.ofStored.wordOf(row) + deleted.ofRecent.wordOf(row);
-            } else if (files[place] != null) {
-                load(place, places, starts[i], starts[stretches - 1] + 1);
-            }
-        }
-        return sum;
-    }
-
     /** If the file's deletes are cold, those of the block's other files are fetched beside them. */
-    private void load(int place, long[] places, int from, int to) {
+    private Deleted load(int place, long[] places, int from, int to) {
         Part.Target file = Objects.requireNonNull(files[place]);
         if (!view.hasDeletesAtHand(file)) {
             Arrays.stream(places, from, to)
@@ -118,6 +102,8 @@ final class RunFiles {
         }
         Mask stored = view.storedDeletes(file);
         Mask recent = file.deletes().recent();
-        deletes[place] = new Deleted(file, stored, stored.sieve(), recent, recent.sieve());
+        var deleted = new Deleted(file, stored, stored.sieve(), recent, recent.sieve());
+        deletes[place] = deleted;
+        return deleted;
     }
 }

@@ -5,7 +5,7 @@ import org.roaringbitmap.RoaringBitmap;
 
 /**
  * One bit for each few rows of a {@link Mask}, set if it hides any of them. A tenant's rows are scattered over its files, and
- * searching the mask for each takes several cache misses in a row. This takes one, and those of many rows can overlap.
+ * searching the mask for each takes several cache misses in a row. This takes one.
  */
 public final class MaskSieve {
     /** It has this many bits for each stretch of hidden rows, or up to twice as many, unless one for each row is less. */
@@ -29,17 +29,12 @@ public final class MaskSieve {
         words = bits;
     }
 
-    /** The word that has a row's bit. Asking for those of many rows first brings them into the processor's cache together. */
-    public long wordOf(int row) {
-        return words[Math.min(row >>> shift >>> 6, words.length - 1)];
-    }
-
     /** False only if the mask hides none of so many rows from one on. */
     public boolean mayHide(int first, int length) {
         int from = first >>> shift;
         int to = (first + length - 1) >>> shift;
         if (from >>> 6 == to >>> 6) {
-            return (wordOf(first) & (-1L << from) & (-1L >>> ~to)) != 0;
+            return (words[Math.min(from >>> 6, words.length - 1)] & (-1L << from) & (-1L >>> ~to)) != 0;
         }
         int end = (int) Math.min(to + 1L, (long) Long.SIZE * words.length);
         return Bits.nextSet(words, from, end) < end;
