@@ -127,6 +127,13 @@ class StreamingDifferentialTest {
     }
 
     @Test
+    void percentilesShareTheirValuesOnlyWithOthersOfTheSameOrder() {
+        assertStreamedAlike(List.of(Probe.of("""
+                SELECT flag, count(*), sum(x), percentile_cont(0.1) WITHIN GROUP (ORDER BY x), percentile_disc(0.3) WITHIN GROUP (ORDER BY x DESC),
+                    percentile_cont(0.9) WITHIN GROUP (ORDER BY x), percentile_disc(0.5) WITHIN GROUP (ORDER BY far) FROM children GROUP BY 1""")));
+    }
+
+    @Test
     void anErrorInALateBlockEndsTheRun() {
         assertThat(mirror.answer(Probe.of("SELECT sum(1 / (id - 2950)) FROM children"), ZoneId.of(ZONE)))
                 .isInstanceOfSatisfying(

@@ -85,8 +85,8 @@ public final class Aggregates {
         private void shareRanks(RankedValues ranked, CompiledCall call, Filtered others) {
             for (CompiledCall earlier : others.calls) {
                 if (earlier.index < call.index
-                        && earlier.inputPlaces[0] == call.inputPlaces[0]
                         && states[earlier.index] instanceof RankedValues same
+                        && earlier.inputPlaces[0] == call.inputPlaces[0]
                         && ranked.tryToShare(same)) {
                     return;
                 }
