@@ -33,13 +33,16 @@ None is an alternating comparison with slices.
 **The whole node.** On the [model of a sixteenth](where-the-time-goes.md), without analysts, the first version took 2.9 ms of CPU for a
 query. This code and the pages' decoding had 48% of the samples, which is **1.4 ms against a target of 0.5**. Pages all fitted the disk.
 
-| of all samples | | what was done |
-|---|---|---|
-| Searching deletes | 15.6% | `MaskSieve`: a bit for each few rows, before the Roaring bitmap |
-| Unpacking columns | 7.4% | Nothing |
-| The parents' hash table | 4.5% | The key after the last one found is tried first. A join by key that has found as many rows as keys checks no further. |
-| Copying held batches | 3.0% | Nothing |
-| The tail's Bloom filter | 2.5% | A loop without branches over a block's stretches |
+| of all samples | first | after | what was done between |
+|---|---|---|---|
+| Searching deletes | 15.6% | 7.9% | `MaskSieve`: a bit for each few rows, before the Roaring bitmap |
+| Unpacking columns | 7.4% | 7.7% | Nothing |
+| The parents' keys | 6.0% | 4.8% | The key after the last one found is tried first. A join by key ends once it has found them all. |
+| Masking by the tail | 5.6% | 4.6% | A loop without branches over a block's stretches |
+| All of this code | 48% | 35% | |
+
+Each column is one profile. Other code changed between them too, and the loads may differ, so compare the rows with that of unpacking.
+The target is still missed by about twice. What is left is mostly unpacking, and one cache miss for each parent in each of three tables.
 
 **Deletes.** A loop of its own looked up random rows in 200 masks of 2.5M rows, of which one in 75 was hidden. These are four passes.
 
@@ -50,7 +53,7 @@ query. This code and the pages' decoding had 48% of the samples, which is **1.4 
 | The same, after a pass that only touches the sieve's words | 66 to 92 |
 
 I expected that extra pass to matter, and took it out again. A plain bitmap for each file would take 2.5 GB at the full size. The
-sieve takes up to four bytes for each stretch of deletes. The other changes in the first table were not measured by themselves.
+sieve takes up to four bytes for each stretch of deletes.
 
 **The scan alone,** with `TenantBenchmark` after those changes: 500 tenants, 2,000 commits a second, and a real apply node. It has few
 deletes, and each tenant has far more of the tail than at the full size. These are the last two periods of ten seconds.
@@ -69,8 +72,8 @@ A statement made about 85 kB of garbage on average, the last kind included. The 
 ten seconds of writes. That is 0.16 cores and 33 bytes a row, or at most 0.25 cores with all fetching. It is one period of a run that the
 machine had slowed to a fifth of its pace. The target is 0.2 cores at 612,000 rows.
 
-In both runs some compacted files came without their runs, for a reason that was not found. The tail cannot stand in for a file that
-reaches back before it, so those were scanned, which took about 15% of the samples in the larger run.
+A compaction of under 1 MB publishes no runs, and the tail cannot stand in for a file that reaches back before it. Both runs scanned
+such files until their runs came, which is the likely cause of about 15% of the samples in the larger one.
 
 ## Checks
 
