@@ -15,5 +15,7 @@ PostgreSQL lets confirmed log go only at a restart point, which version 15 write
 
 **Cost.** A transaction that stays open for the whole bound stops writes while the mirror is current: three minutes at the benchmark's peak, nine hours at 1 MB a second. Under 3 MB of log a second and a bound of 32 MB, the slot held 12 MB at most on versions 15 and 18.
 
-**Later.** The marks were functions, so none was written while an event trigger refused capture's DDL. They are now rows of an unlogged table (`GuardTest.anIdleTransactionCountsThoughAnEventTriggerForbidsTheMarks`). And once the mirror is half the bound behind, any open writer makes all held log count, since a stopped capture makes no marks. A mark still comes only once a second, and after a crash a prepared transaction counts as new.
+**Later.** The marks were functions, so none was written while an event trigger refused capture's DDL. They are now rows of an unlogged table (`GuardTest.anIdleTransactionCountsThoughAnEventTriggerForbidsTheMarks`). And once the mirror is half the bound behind, any open writer makes all held log count, since a stopped capture makes no marks. A crash or failover empties that table, so a transaction that is older than every mark counts too (`aPreparedTransactionStillCountsAfterACrash`).
+
+**Still open.** A mark comes only once a second (`anIdleTransactionCountsRightAfterABurstOfLog`).
 Counting from the restart point whenever the marks are old was weighed and not built: they are also old after a burst of log, so the guard would again refuse writes beside a current mirror.

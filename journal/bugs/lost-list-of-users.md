@@ -14,7 +14,7 @@
 
 **Both lost.** Running nodes kept the change, but a new one did not see it, and the next change took the same numbers, which running nodes then skipped. The listing now begins one key earlier, and a node that misses its newest revision puts it back (`aRunningNodePutsBackBothObjectsOfTheNewestChange`).
 
-**Still open.** With no query node running, the bucket looks as it did before that change, as `AccessStoreTest.twoLostObjectsBringNoUserBack` shows. A copy in the nodes' folders would bring later grants into a bucket that was restored on purpose. Deleting older revisions would turn the same loss into that of all users.
+**Left at first.** With no query node running, the bucket looks as it did before that change. A copy in the nodes' folders would bring later grants into a bucket that was restored on purpose. Deleting older revisions would turn the same loss into that of all users.
 
 **Tried to break it.** On users that 0.3.0 had stored, with the query nodes upgraded, seven commands added users at once, and then eight removed or added them. None was lost, and of three that added one name, one won. With either twin deleted, also under paused nodes, each revocation held.
 

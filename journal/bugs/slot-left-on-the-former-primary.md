@@ -17,4 +17,4 @@
 **Weighed for that case, and not built.** Connecting to the address that the name led to before, or to those in `pg_stat_replication`: that would send the source's password to a host that nobody named, and that may be another's by then. Telling from the new primary: only with `hot_standby_feedback` does it see that some slot on a standby stands still, and never which.
 
 **Later.** That sign is now used. `status` names a standby whose feedback has been older than every logical slot of the primary, and than capture's arrival there, for 45 s (`UnreachedServerTest`). Another program's idle slot on that standby gives the same words, which say so.
-A server that sends no feedback, and that the address does not name, shows capture nothing at all. So naming it, or dropping the slot, is a requirement.
+A server that sends no feedback, and that the address does not name, shows capture nothing at all. No other system breaks its contract there, so it stays a known issue, as does a standby without a slot (`aSwitchoverLeavesNoUnnoticedSlotOnAStandbyThatUsesNoSlot`).

@@ -19,6 +19,7 @@ import io.tidewater.postgres.slot.SlotState;
 import io.tidewater.table.schema.TableSchema;
 import io.tidewater.testkit.Eventually;
 import io.tidewater.testkit.FaultyStore;
+import io.tidewater.testkit.KnownBug;
 import io.tidewater.testkit.Slow;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -311,10 +312,63 @@ class GuardTest extends OnEachVersion {
         }
     }
 
+    @Test
+    @KnownBug(
+            value = "The marks that tell a transaction's age come once a second",
+            failsWith = "the write past the bound",
+            intermittent = true)
+    void anIdleTransactionCountsRightAfterABurstOfLog() throws SQLException {
+        assumeTrue(version == 18, "The version plays no part.");
+        rig.sql("CREATE TABLE t (id serial PRIMARY KEY)");
+        rig.set("source.max_backlog", "40MB");
+        rig.start();
+        forbidMoreHeadroom(SourceDatabase.of(rig.config()).name());
+        try (var idle = new OpenSession(rig)) {
+            idle.run("INSERT INTO t DEFAULT VALUES");
+            for (int segment = 0; segment < 4; segment++) {
+                rig.tick();
+                rig.sql("SELECT pg_switch_wal()");
+                awaitSlot();
+            }
+
+            assertThat(catchThrowable(() -> rig.sql("INSERT INTO t DEFAULT VALUES")))
+                    .as("the write past the bound")
+                    .hasMessageContaining("source.max_backlog");
+        }
+    }
+
+    @Test
+    void aPreparedTransactionStillCountsAfterACrash() throws IOException, SQLException {
+        rig.sql("CREATE TABLE t (id serial PRIMARY KEY)");
+        rig.set("source.max_backlog", "40MB");
+        rig.start();
+        rig.settled();
+        rig.sql("BEGIN; INSERT INTO t DEFAULT VALUES; PREPARE TRANSACTION 'forgotten'");
+        try {
+            for (int segment = 0; segment < 4; segment++) {
+                rig.tick();
+                rig.sql("SELECT pg_switch_wal()");
+                awaitSlot();
+                awaitMarkWithin(5 << 20);
+            }
+            rig.stopCapture();
+            postgres.crash();
+            postgres.start();
+            rig.moveTo(postgres);
+            rig.startCapture();
+            awaitSlot();
+
+            assertRefused("INSERT INTO t DEFAULT VALUES", "source.max_backlog");
+        } finally {
+            rig.sql("ROLLBACK PREPARED 'forgotten'");
+        }
+        rig.sql("INSERT INTO t DEFAULT VALUES");
+    }
+
     private void forbidMoreHeadroom(String mirror) {
         rig.sql("""
                 CREATE FUNCTION forbid() RETURNS event_trigger LANGUAGE plpgsql AS $$
-                  BEGIN IF current_query() ~ '^SELECT [^ ]*grant_headroom' THEN RAISE insufficient_privilege; END IF; END $$;
+                  BEGIN IF current_query() ~ '^SELECT [^ ]*(grant_headroom|mark_log)' THEN RAISE insufficient_privilege; END IF; END $$;
                 SELECT %s.withdraw_headroom();
                 CREATE EVENT TRIGGER forbid ON ddl_command_start EXECUTE FUNCTION forbid();
                 ALTER EVENT TRIGGER forbid ENABLE ALWAYS""".formatted(mirror));

@@ -2,6 +2,7 @@ package io.tidewater.postgres;
 
 import io.tidewater.postgres.connection.SourceDatabase;
 import io.tidewater.testkit.Eventually;
+import io.tidewater.testkit.KnownBug;
 import io.tidewater.testkit.Slow;
 import io.tidewater.testkit.TestPostgres;
 import java.io.IOException;
@@ -49,22 +50,41 @@ class UnreachedServerTest {
 
     @Test
     void aSwitchoverLeavesNoUnnoticedSlotOnAHostThatTheAddressDoesNotName() throws IOException, SQLException {
+        switchOver("primary_slot_name = 'former'", "sync_replication_slots = on");
+
+        String slot = SourceDatabase.of(rig.config()).name();
+        rig.awaitProblem("The standby that uses the slot former keeps log");
+
+        primary.client("psql", "-Xc", "SELECT pg_drop_replication_slot('%s')".formatted(slot), primary.url("postgres"));
+        Eventually.until("the problem is gone", () -> rig.problems().isEmpty());
+    }
+
+    @Test
+    @KnownBug(value = "Capture looks only at the hosts that its address names", failsWith = "the slot is gone or named")
+    void aSwitchoverLeavesNoUnnoticedSlotOnAStandbyThatUsesNoSlot() throws IOException, SQLException {
+        switchOver("primary_slot_name = ''");
+
+        String slot = SourceDatabase.of(rig.config()).name();
+        String left = "SELECT slot_name FROM pg_replication_slots WHERE NOT synced";
+        Eventually.until(
+                "the slot is gone or named",
+                () -> rig.problems().toString().contains("keeps log for")
+                        || !primary.client("psql", "-XAtc", left, primary.url("postgres"))
+                                .contains(slot));
+    }
+
+    private void switchOver(String... formerPrimarysSettings) throws IOException, SQLException {
         primary.stop();
         standby.promote();
         rig.moveTo(standby);
         rig.set("source.url", rig.url());
         rig.sql("SELECT pg_create_physical_replication_slot('former', true)");
-        primary.configure("primary_slot_name = 'former'", "sync_replication_slots = on");
+        primary.configure(formerPrimarysSettings);
         primary.startAsStandbyOf(standby);
 
         rig.startCapture();
 
         Eventually.until("the successor is copied", () -> rig.history() != history);
         rig.assertMirrored();
-        String slot = SourceDatabase.of(rig.config()).name();
-        rig.awaitProblem("The standby that uses the slot former keeps log");
-
-        primary.client("psql", "-Xc", "SELECT pg_drop_replication_slot('%s')".formatted(slot), primary.url("postgres"));
-        Eventually.until("the problem is gone", () -> rig.problems().isEmpty());
     }
 }

@@ -15,8 +15,8 @@ BEGIN
 END $$;
 
 -- How much more log may be written until then. Log that the mirror has confirmed counts only while a transaction, open or
--- prepared, has lasted for half the bound, or may have: capture makes no marks while it is stopped and falls that far behind.
--- Otherwise the slot's restart point merely trails, and will move by itself.
+-- prepared, has lasted for half the bound, or may have: a crash or failover loses the marks, and capture makes none while it is
+-- stopped and falls that far behind. Otherwise the slot's restart point merely trails, and will move by itself.
 -- No row means that no log is held for this database: it is a copy, or the
 -- slot is lost. Of max_slot_wal_keep_size, half is left for running statements and for what the guard cannot refuse.
 CREATE OR REPLACE FUNCTION @mirror@.log_room () RETURNS TABLE (backlog bigint, by_setting bigint, by_server bigint) LANGUAGE sql STABLE AS $$
@@ -24,8 +24,8 @@ CREATE OR REPLACE FUNCTION @mirror@.log_room () RETURNS TABLE (backlog bigint, b
     (@mirror@.settings() ->> 'max_backlog')::bigint - (pg_current_wal_lsn() - CASE WHEN EXISTS (
       SELECT FROM @mirror@.marks WHERE writer > pg_snapshot_xmin(pg_current_snapshot())
         AND pg_current_wal_lsn() - place > (@mirror@.settings() ->> 'max_backlog')::bigint / 2)
-      OR pg_current_wal_lsn() - confirmed_flush_lsn > (@mirror@.settings() ->> 'max_backlog')::bigint / 2
-        AND EXISTS (SELECT FROM pg_snapshot_xip(pg_current_snapshot()))
+      OR EXISTS (SELECT FROM pg_snapshot_xip(pg_current_snapshot()) running WHERE running < ALL (SELECT writer FROM @mirror@.marks)
+        OR pg_current_wal_lsn() - confirmed_flush_lsn > (@mirror@.settings() ->> 'max_backlog')::bigint / 2)
       THEN restart_lsn ELSE confirmed_flush_lsn END)::bigint,
     (safe_wal_size - (pg_current_wal_lsn() - restart_lsn)::bigint) / 2
   FROM pg_get_replication_slots() JOIN pg_database d ON d.oid = datoid

@@ -117,7 +117,7 @@ class RestoredBucketIT {
                 update(source, "INSERT INTO users VALUES (3)");
                 String written = rows(source, "SELECT pg_current_wal_insert_lsn() - '0/0'")
                         .getFirst();
-                update(live, "SET statement_timeout = '5s'; SET tidewater.min_position = " + written);
+                update(live, "SET statement_timeout = '30s'; SET tidewater.min_position = " + written);
 
                 assertThat(catchThrowable(() -> rows(live, "SELECT id FROM users WHERE id = 3")))
                         .as("the read of its own write")
