@@ -19,7 +19,8 @@
 **Cost.** After a clock was ahead, commits are dated ahead until it gets there again, however far that is. If capture is behind and meets a subscription's commit, the rest of its backlog is dated at the time of reading. `now() - interval '1 hour'` gets `72000` while it falls in a downtime.
 
 **Wrong guesses.** Freshness and apply's compaction went by the commit's time, which can now lie ahead; both go by the source's own. My first version gave a batch the freshness of the large commit that followed it. The simulation found that on 2 of 200 seeds.
+Then a subscription's commit did not count as a sign of freshness at all. A busy subscriber has no heartbeats, so its freshness moved only with capture's own commits, and `status` showed a lag of 1.2 to 2.2 s. Its origin's time counts again, for the lag alone. Refusals under `max_staleness = '1s'` looked like the same fault, but they stayed, and the source's own commits get them at 1.5 s too: a proof takes up to 2 s.
 
-**Left.** Iceberg's readers [cannot be told of a downtime](iceberg-feeds-failed-after-a-restart.md). A step that 0.5.1 recorded keeps its hole for Iceberg's reader by time and position, until those entries expire.
+**Left.** With PostgreSQL's clock 30 s ahead of capture's, a subscription's commits were dated just after the source's last own commit, and `as_of` showed them too soon in 3 reads of 4. The time at which the WAL sender sent the commit would bound it by the right clock. Iceberg's readers [cannot be told of a downtime](iceberg-feeds-failed-after-a-restart.md). A step that 0.5.1 recorded keeps its hole for Iceberg's reader by time and position, until those entries expire.
 
 **Tests.** `CommitClockTest` (seeded), `FeedClockTest`, `FeedTest.aReplicatedCommitIsNotDatedBeforeTheSourceMadeIt` and `FeedHistoryIT.writersReadTheirWritesAcrossARestartOfEverything`. The scripted sources of `CaptureTest` and the simulation dated commits in 1970, behind their heartbeats, and now date them in 2100.

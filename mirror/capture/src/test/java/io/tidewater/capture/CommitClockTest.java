@@ -8,6 +8,7 @@ import io.tidewater.table.schema.AttributeChange;
 import io.tidewater.table.schema.Attributes;
 import io.tidewater.table.schema.ClockFall;
 import io.tidewater.table.schema.Downtime;
+import io.tidewater.testkit.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -87,6 +88,17 @@ class CommitClockTest {
         assertThat(freshnessOfReplicated(now - 5)).isEqualTo(now - 5);
         assertThat(freshnessOfReplicated(0)).isEqualTo(now - 5);
         assertThat(freshnessOfReplicated(now + 60 * SECOND)).isEqualTo(now);
+    }
+
+    @Test
+    @KnownBug(value = "A replicated commit is dated by capture's clock", failsWith = "the commit's time")
+    void aReplicatedCommitIsNotDatedEarlyIfTheSourcesClockIsAhead() {
+        long ahead = 30 * SECOND;
+        var _ = date(now + ahead);
+        now += SECOND;
+        clock.noteReplicatedCommit();
+
+        assertThat(date(0)).as("the commit's time").isGreaterThanOrEqualTo(now + ahead);
     }
 
     @Test
