@@ -152,14 +152,15 @@ final class IndexSource {
     private Optional<GroupReader> reader(TargetFile file) {
         return watch.current(file).map(current -> {
             GroupReader known = open.get(file.id());
-            if (known != null) {
-                return known;
-            }
-            var opened = new GroupReader(bench, vectors, current);
-            if (open.size() < MOST_KEPT_OPEN) {
-                open.putIfAbsent(file.id(), opened);
-            }
-            return opened;
+            return known != null ? known : keep(file.id(), new GroupReader(bench, vectors, current));
         });
+    }
+
+    /** Threads that open a file at once may see different deletes, so all must go by the reader that later passes get. */
+    private synchronized GroupReader keep(long fileId, GroupReader opened) {
+        if (open.size() < MOST_KEPT_OPEN) {
+            open.putIfAbsent(fileId, opened);
+        }
+        return open.getOrDefault(fileId, opened);
     }
 }
