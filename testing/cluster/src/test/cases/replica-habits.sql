@@ -10,6 +10,7 @@ CREATE FUNCTION code_in(cstring, oid, int) RETURNS code IMMUTABLE STRICT LANGUAG
 CREATE FUNCTION code_out(code) RETURNS cstring IMMUTABLE STRICT LANGUAGE internal AS 'varcharout';
 CREATE TYPE code (INPUT = code_in, OUTPUT = code_out, TYPMOD_IN = varchartypmodin, TYPMOD_OUT = varchartypmodout, LIKE = text);
 CREATE TABLE coded (id int PRIMARY KEY, one code(3), many code(5)[], plain code);
+CREATE TABLE readings_of_the_gauges_along_the_lower_river_and_its_branches (low int NOT NULL, high int NOT NULL, mean int NOT NULL);
 ALTER DATABASE :"DBNAME" SET extra_float_digits = 0;
 -- check
 TABLE gauges ORDER BY id; COPY (TABLE gauges ORDER BY id) TO STDOUT;
@@ -20,5 +21,6 @@ SET extra_float_digits = -12; SELECT home FROM gauges ORDER BY id; -- or 0A000
 SELECT d, d = 0.3, r, ds, hashtext('') FROM gauges ORDER BY id;
 SHOW server_version_num; SELECT split_part(version(), ' ', 2);
 SELECT conname, pg_get_constraintdef(oid), conenforced FROM pg_constraint WHERE conrelid = 'gauges'::regclass ORDER BY 1;
+SELECT count(DISTINCT conname) FROM pg_constraint WHERE conrelid = 'readings_of_the_gauges_along_the_lower_river_and_its_branches'::regclass;
 SELECT '1/a'::pg_lsn, '1/0'::pg_lsn > '0/FFFFFFFF', pg_wal_lsn_diff('0/0', '1/10'), '0/10'::pg_lsn - 1, '1/0'::pg_lsn + 4294967296, max(l::text) FROM (VALUES ('A/0'::pg_lsn)) v(l);
 SELECT format_type(atttypid, atttypmod), atttypmod FROM pg_attribute WHERE attrelid = 'coded'::regclass AND attnum > 0 ORDER BY attnum;

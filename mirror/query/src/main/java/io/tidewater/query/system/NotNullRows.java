@@ -1,5 +1,7 @@
 package io.tidewater.query.system;
 
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.SetMultimap;
 import io.tidewater.pgsql.lexer.NameLength;
 import io.tidewater.pgsql.lexer.Quoting;
 import java.util.List;
@@ -9,13 +11,19 @@ record NotNullRows(QualifiedName table, long tableOid, int number, String column
     static final int SINCE = 18;
     private static final long FIRST_OID = 0xF000_0000L;
 
-    /** Each has the name that PostgreSQL would give it. */
+    /** Each is named as by PostgreSQL. Names that are alike once cut get a number, or a dump would not restore. */
     static void addConstraints(List<NotNullRows> all, NameLength length, SystemRows out) {
         long oid = FIRST_OID;
+        SetMultimap<Long, String> taken = HashMultimap.create();
         for (NotNullRows each : all) {
+            String stem = each.table.name() + "_" + each.column;
+            String name = length.join(stem, "_not_null");
+            for (int repeat = 1; !taken.put(each.tableOid, name); repeat++) {
+                name = length.join(stem, "_not_null" + repeat);
+            }
             out.add()
                     .with("oid", oid++)
-                    .with("conname", length.join(each.table.name() + "_" + each.column, "_not_null"))
+                    .with("conname", name)
                     .with("connamespace", CatalogRows.schemaOid(each.table.schema()))
                     .with("contype", 'n')
                     .with("conrelid", each.tableOid)
