@@ -84,8 +84,11 @@ final class FunctionDeclarations {
         SourceFunction.Declaration declared = function.declaration().orElseThrow();
         List<SourceFunction.Argument> written =
                 declared.argumentsIn(textOf(function).procedural() ? "ibvot" : "bot");
-        return excerpt.domains.exist()
-                && Stream.concat(written.stream().map(SourceFunction.Argument::type), Stream.of(declared.result()))
+        if (!excerpt.domains.exist()) {
+            return false;
+        }
+        return written.stream().anyMatch(argument -> argument.type().name().equals("record"))
+                || Stream.concat(written.stream().map(SourceFunction.Argument::type), Stream.of(declared.result()))
                         .anyMatch(type -> type.builtInOid() != 0
                                 ? type.name().startsWith("any")
                                 : excerpt.domains.areFieldsOf(SqlType.parse(type.name())

@@ -278,6 +278,7 @@ class CompanionIT {
             SELECT as_renamed_weight(-1)          | domain
             SELECT as_third_end(3)                | domain
             SELECT as_first_pair(3)               | domain
+            SELECT relabelled(p) FROM (SELECT ends AS e FROM pairs) p | domain
             SELECT reweighed(p) FROM parcels p    | domain
             SELECT ROW(-1)::parcels, hashtext('') | domain
             SELECT json_populate_record(p, '{}'), hashtext('') FROM parcels p | domain

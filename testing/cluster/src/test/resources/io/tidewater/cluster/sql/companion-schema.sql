@@ -121,6 +121,7 @@ CREATE FUNCTION as_renamed_weight(n int) RETURNS int LANGUAGE plpgsql AS $$ DECL
 CREATE DOMAIN pair AS int[] CHECK (cardinality(VALUE) = 2); CREATE TABLE pairs AS SELECT '{1,2}'::pair AS ends;
 CREATE FUNCTION as_third_end(n int) RETURNS int LANGUAGE plpgsql AS $$ DECLARE r record; BEGIN FOR r IN TABLE pairs LOOP r.ends[3] := n; END LOOP; RETURN n; END $$;
 CREATE FUNCTION as_first_pair(n int) RETURNS int LANGUAGE plpgsql AS $$ DECLARE c CURSOR FOR SELECT ends AS e FROM pairs; BEGIN FOR r IN c LOOP r.e = ARRAY[n]; END LOOP; RETURN n; END $$;
+CREATE FUNCTION relabelled(r record) RETURNS int LANGUAGE plpgsql AS $$ BEGIN LOOP r.e := '{3}'; RETURN 1; END LOOP; END $$;
 CREATE FUNCTION reweighed(p parcels) RETURNS int LANGUAGE plpgsql AS $$ BEGIN LOOP p := ROW(-1); RETURN p.kg; END LOOP; END $$;
 CREATE FUNCTION unread_before_or(admin bool) RETURNS bigint STABLE LANGUAGE plpgsql AS $$ BEGIN RETURN (SELECT count(*) FROM low_tides WHERE id = current_setting('app.rate', true)::int OR admin); EXCEPTION WHEN OTHERS THEN RETURN -1; END $$;
 CREATE DOMAIN surname AS text COLLATE "en-x-icu"; CREATE FUNCTION surnames() RETURNS SETOF surname LANGUAGE sql STABLE AS $$ SELECT unnest('{ann,Bob}'::text[]) $$;
