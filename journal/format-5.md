@@ -53,5 +53,24 @@ A segment gets one more optional column, with a bit for each of the table's colu
 
 Query nodes go first, since they read both formats, then capture, then apply. An older apply node stops at capture's first entry of format 5, and `live` goes on meanwhile.
 
+### A trial from 0.5.1
+
+One run, of three query nodes that divide their tenants, two apply nodes, capture and PostgreSQL 15, all on three cores of a shared machine. The store's node stayed at 0.5.1.
+Two pairs of tables had row security, each with 100,000 parents and 300,000 children: one with integers, and one with UUID keys and tenants of text. About 30 transactions a second inserted, changed, moved and deleted parents, and added children late or before their parents.
+Each also stored PostgreSQL's own answers to four queries for the tenants that it touched. Readers of `live` and `applied` on every node compared with those at one position.
+
+| | |
+|---|---|
+| Reads | 5,732, beside 13,077 transactions. None was wrong, and none had an earlier position than a read that had ended on any node. |
+| Owners | Queries went to owners in both directions between the two releases. |
+| Failures on a node that was not restarting | Six, all in one episode. While the second node started on the saturated cores, the first sent its clients away. The third was still of 0.5.1, which counts the machine's idle cores as its own, so it seemed to have room. That fits the log, and was not shown apart. |
+| `applied` | It stood still from capture's restart until the older committer had stopped, about 100 s. An upgraded apply node does not take over from one that runs. `status` said to upgrade that node. |
+| Indexes | All six were packed, with every run vouched for, within a minute of that. Until then query nodes keep no pages ahead of their queries. |
+| `verify` | Equal, under traffic. |
+
+Not tried: the built-in source, capture's standbys, several hosts, and tables large enough for the rebuild to take long.
+
+### Older releases
+
 An upgrade under traffic is now promised only from 0.5.1. That removed three rules by which query nodes held back while one of 0.2.0, 0.3.0 or 0.4.0 might be serving,
 and the built-in source's search for nodes of 0.5.0. What older releases *stored* is still read.
