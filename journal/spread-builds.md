@@ -1,5 +1,7 @@
 # Building runs on all apply nodes
 
+[One pass](one-pass-builds.md) has since replaced these two.
+
 **Problem.** Only the committer built [tenant runs](tenant-runs.md). A thread sorted a million rows, and a job merged 48 such loads. So 18 billion line items would have given 400 runs after 75 minutes,
 and six only after two more passes. A large table's index also held only the columns seen so far, and was built again for each new one.
 
@@ -53,7 +55,7 @@ Counted in a model of equal rounds, for an hour of them. A run merges with all s
 | 0.6 | 4.7 | 4.7, 9 |
 | 0.4 | 4.4 | 5.4, 11 |
 
-A rewrite now costs 0.14 cores at the peak, and a run costs every cold tenant a request. So the rule stayed. [The measured upkeep](../docs/reference/indexes.md#building) is the difference between phases with and without runs.
+A rewrite now costs 0.14 cores at the peak, and a run costs every cold tenant a request. So the rule stayed. [The measured upkeep](#a-first-build-and-its-upkeep) is the difference between phases with and without runs.
 With 90% amendments most of it follows from compaction, whose node indexes its output before that is published. A large output arrives as several runs, which is the likely cause of the peak of 18. Runs that name its inputs stay until half of their entries are dead.
 
 ## Labels

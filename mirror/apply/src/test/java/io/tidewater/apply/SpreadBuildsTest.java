@@ -180,11 +180,11 @@ class SpreadBuildsTest {
     }
 
     @Test
-    void aNodeWithLittleMemoryCoversWhatFitsAndTheRestIsDividedAgain() {
+    void aNodeWithLittleMemoryCoversWhatFitsAndTheRestIsPostedAgain() {
         var small = new Standby("small", new Limits(1, 100_000, 1_000_000, 100_000, 10_000, 4, 60_000, 100, 16, 512));
         runUntil(this::isCovered, small);
 
-        assertThat(published).hasSizeGreaterThan(3);
+        assertThat(published.size()).isGreaterThan(3);
         assertEachTaskLiesUnderItsTenant(IntStream.range(0, TASK_COUNT));
     }
 

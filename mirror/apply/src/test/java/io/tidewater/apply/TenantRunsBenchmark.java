@@ -1,5 +1,6 @@
 package io.tidewater.apply;
 
+import com.google.common.collect.Lists;
 import com.google.common.collect.Sets;
 import com.google.common.io.MoreFiles;
 import io.tidewater.apply.work.Limits;
@@ -47,7 +48,8 @@ import java.util.stream.LongStream;
 /**
  * Builds the tenant runs of orders and their lines over a store with S3's delays, and then keeps them up at 25,000 orders a
  * second. Its nodes share this process, and each behaves as if it had eight cores. The arguments are a node's heap in GB, the
- * nodes, the millions of lines, the seconds of traffic, and the percentage of it that amends an order.
+ * nodes, the millions of lines, the seconds of traffic, and the percentage of it that amends an order. With
+ * {@code -Dkeys=UUID} the orders have random keys.
  */
 final class TenantRunsBenchmark {
     private static final int LINES = 22;
@@ -57,11 +59,12 @@ final class TenantRunsBenchmark {
     private static final BytesVector CATEGORIES = dictionary(sku -> "category-" + sku % 50);
     private static final BytesVector DESCRIPTIONS =
             dictionary(sku -> "Wrapped pallet " + sku % 42 + ", category-" + sku % 50 + ", lot " + sku % 997);
-    private static final TableSchema ORDERS = table(1, 1, Kind.BIGINT, Kind.INTEGER, Kind.TEXT, Kind.TIMESTAMPTZ);
+    private static final Kind KEYS = Kind.valueOf(System.getProperty("keys", "BIGINT"));
+    private static final TableSchema ORDERS = table(1, 1, KEYS, Kind.INTEGER, Kind.TEXT, Kind.TIMESTAMPTZ);
     private static final TableSchema ORDER_LINES = table(
             2,
             2,
-            Kind.BIGINT,
+            KEYS,
             Kind.INTEGER,
             Kind.TEXT,
             Kind.TEXT,
@@ -255,14 +258,14 @@ final class TenantRunsBenchmark {
                         changes(
                                 ORDERS,
                                 known,
-                                LongVector.of(ids),
+                                ids,
                                 numbers(ids, id -> zipf(~id, 100_000)),
                                 texts(ids, id -> Long.toHexString(Words.mix(id))),
                                 numbers(ids, id -> id * 1500)),
                         changes(
                                 ORDER_LINES,
                                 known,
-                                numbers(lines, line -> line / LINES),
+                                Arrays.stream(lines).map(line -> line / LINES).toArray(),
                                 numbers(lines, line -> line % LINES),
                                 CODES.take(skus),
                                 CATEGORIES.take(skus),
@@ -274,11 +277,25 @@ final class TenantRunsBenchmark {
                                 numbers(lines, line -> line / LINES * 1500))));
     }
 
-    private TableSteps changes(TableSchema table, long knownOrders, ColumnVector... columns) {
-        int[] operations = Arrays.stream(((LongVector) columns[0]).values())
+    private TableSteps changes(TableSchema table, long knownOrders, long[] orderIds, ColumnVector... others) {
+        int[] operations = Arrays.stream(orderIds)
                 .mapToInt(order -> (order < knownOrders ? Operation.UPDATE : Operation.INSERT).ordinal())
                 .toArray();
-        return batches.changes(table, RowBlock.of(columns), operations);
+        return batches.changes(table, new RowBlock(Lists.asList(keys(orderIds), others)), operations);
+    }
+
+    private static ColumnVector keys(long[] orderIds) {
+        if (KEYS != Kind.UUID) {
+            return LongVector.of(orderIds);
+        }
+        var keys = new BytesVector.Builder(orderIds.length);
+        byte[] uuid = new byte[2 * Long.BYTES];
+        for (long id : orderIds) {
+            Words.putBigLong(uuid, 0, Words.mix(id + 1));
+            Words.putBigLong(uuid, Long.BYTES, Words.mix(~id));
+            keys.add(uuid);
+        }
+        return keys.build();
     }
 
     private static BytesVector dictionary(LongFunction<String> ofSku) {

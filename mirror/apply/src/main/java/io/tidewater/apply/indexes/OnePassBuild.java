@@ -17,7 +17,7 @@ import java.util.Set;
 
 /**
  * Runs for many files, which are divided among the nodes. Each share is a stretch of time and becomes a run, with no
- * merge. Whatever a node leaves undone is divided among all again.
+ * merge. What a node has no room for is a share of its own, and one that fails is divided among all.
  */
 final class OnePassBuild implements AutoCloseable {
     /** Newest first. */
@@ -46,7 +46,7 @@ final class OnePassBuild implements AutoCloseable {
         this.limits = limits;
         this.job = job;
         this.nodes = nodes;
-        queue(job.files());
+        queue(job.files(), nodes);
     }
 
     /** Children of about one age have their parents close together, and a query's window passes over most runs. */
@@ -100,15 +100,22 @@ final class OnePassBuild implements AutoCloseable {
         List<TargetFile> done =
                 share.files.stream().filter(file -> covered.contains(file.id())).toList();
         nanosPerByte.add((double) took.toNanos() / (double) storedBytes(done));
-        redo(share, covered);
+        // Only idle nodes get pieces of the rest, since each piece is another run.
+        requeue(share, covered, Math.max(1, nodes - (posted - 1) - waiting.size()));
     }
 
-    /** Divides what is left of a share that has ended. */
+    /** Divides what is left of a share that has failed. */
     void redo(Share share, Collection<Long> withoutFiles) {
+        requeue(share, withoutFiles, nodes);
+    }
+
+    private void requeue(Share share, Collection<Long> withoutFiles, int among) {
         posted--;
-        queue(share.files.stream()
-                .filter(file -> !withoutFiles.contains(file.id()))
-                .toList());
+        queue(
+                share.files.stream()
+                        .filter(file -> !withoutFiles.contains(file.id()))
+                        .toList(),
+                among);
     }
 
     void fail(IndexTask.Result cause) {
@@ -127,7 +134,7 @@ final class OnePassBuild implements AutoCloseable {
 
     /** Whether idle nodes had better do the share again. */
     boolean isOverdue(Share share, Duration took) {
-        long pieces = pieces(share.files);
+        long pieces = pieces(share.files, nodes);
         if (pieces < 2 || nanosPerByte.size() <= posted) {
             return false;
         }
@@ -145,19 +152,19 @@ final class OnePassBuild implements AutoCloseable {
         stagings.forEach(Staging::close);
     }
 
-    /** As many for each node, unless that makes them smaller than a load. */
-    private long pieces(List<TargetFile> files) {
+    /** As many for each of so many nodes, unless that makes them smaller than a load. */
+    private long pieces(List<TargetFile> files, int among) {
         Loads loads = job.index().loads(limits);
-        long forNodes = nodes * Math.ceilDiv(storedBytes(files), nodes * limits.shareBytes(false));
+        long forNodes = among * Math.ceilDiv(storedBytes(files), among * limits.shareBytes(false));
         return Math.clamp(files.stream().mapToLong(loads::bytes).sum() / limits.loadBytes(), 1, forNodes);
     }
 
-    private void queue(List<TargetFile> files) {
+    private void queue(List<TargetFile> files, int among) {
         if (files.isEmpty()) {
             return;
         }
         long total = storedBytes(files);
-        long pieces = pieces(files);
+        long pieces = pieces(files, among);
         long before = 0;
         long lastPiece = -1;
         List<List<TargetFile>> shares = new ArrayList<>();

@@ -171,11 +171,11 @@ final class OnePassBuilds {
                 .orElseGet(() -> jobs.publish(now, build.job(), runs));
     }
 
-    /** One share waits beside those that the nodes can take, so that a more urgent build is soon served. */
+    /** Few shares wait beside those that the nodes can take, so that a more urgent build is soon served. */
     private void post() {
-        int room = builds.stream().mapToInt(OnePassBuild::nodes).max().orElse(0)
-                + 1
-                - posted.jobs().size();
+        int called = builds.stream().mapToInt(OnePassBuild::nodes).max().orElse(0);
+        // Nodes may have come since the roll call.
+        int room = Math.max(called, posted.claimed() + 1) + 1 - posted.jobs().size();
         List<PostedJobs.Posting<Share>> postings = new ArrayList<>();
         for (OnePassBuild build : builds) {
             while (postings.size() < room && build.hasWaiting()) {

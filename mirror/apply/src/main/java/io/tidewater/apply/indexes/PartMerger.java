@@ -44,8 +44,10 @@ final class PartMerger {
 
     /** Returns the parts in their order. */
     List<DataFile> merge(ValueRange range, RunOutput output, List<Value> fences, int threads) {
-        List<RunPage> pages =
-                inputs.stream().flatMap(input -> input.pages().stream()).toList();
+        List<RunPage> pages = inputs.stream()
+                .flatMap(input -> input.pages().stream())
+                .filter(page -> range.overlaps(page.bounds(), order))
+                .toList();
         long bytes = pages.stream().mapToLong(page -> page.bounds().bytes()).sum();
         long sectionBytes = threads == 1
                 ? Math.max(1, bytes)

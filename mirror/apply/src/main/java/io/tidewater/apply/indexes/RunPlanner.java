@@ -187,10 +187,10 @@ final class RunPlanner {
                 .toList();
     }
 
-    /** Runs of earlier formats are built again from their files, and serve until then. */
+    /** Runs of earlier formats are built again from their files, and serve until then. An index with a successor mostly goes first. */
     private Stream<Job> repackings() {
         return index.isSuperseded()
-                ? Stream.empty()
+                ? renewals(freeRuns(false))
                 : freeRuns(false).stream().map(run -> job(List.of(), List.of(run), Urgency.HISTORY));
     }
 
