@@ -51,4 +51,4 @@ Ending the count of stretches early saved little. Sorting a whole column at a ti
 
 ## What it costs
 
-TABLE
+Measured below.

@@ -82,6 +82,9 @@ final class Entries {
     /** Builds run on the virtual threads that the committer's requests need too, and nothing preempts those. */
     @SuppressWarnings("ThreadPriorityCheck")
     static void letOthersRun() {
-        Thread.yield();
+        // Any other thread would give its turn to other processes.
+        if (Thread.currentThread().isVirtual()) {
+            Thread.yield();
+        }
     }
 }
