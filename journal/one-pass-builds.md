@@ -48,7 +48,32 @@ Ending the count of stretches early saved little. Sorting a whole column at a ti
 - **That a page could decide whether its strings get codes.** It wants a quarter of them to be known or repeated, which a page of 600 rows never shows for 10,000 even values. A whole batch now decides. This was seen by reading, before any run.
 - **That every rebuild should be divided among the nodes.** A merge that reads its files then gave several runs, which were due to be merged again. Only uncovered files and runs of earlier formats are divided now.
 - **That the committer should take a share like any node.** It has room for a fifth of one, and the rest was divided among all, into a dozen small runs each time. A rest now stays whole unless nodes are idle, and three standbys get no help.
+- **That `Thread.yield` only lets other virtual threads run.** On a job's own thread it yields to other processes, and a build on shared cores crawled.
 
 ## What it costs
 
-Measured below.
+Each figure is one run on four virtual cores of a shared machine, whose load was 50 to 250. A throw-away harness ran a committer and one standby over `kestrel:150M:7`, with S3's median delays and a link of 150 MB/s each way.
+The old run came after compaction had merged the history's 203 files of line items into 52, and the new ones before.
+
+| first build | old | new | new, with 1 GB of heap for 8 |
+|---|---|---|---|
+| 135M line items | 116 s; covered after 76 | **42 s** | 132 s, on the one core that other work left it |
+| CPU a row | 2,480 ns | **820** | 970 |
+| Bytes in and out, a row | 35 and 35 | 17 and 13 | 18 and 13 |
+| Own cores busy, of four | 2.9 | 2.6 | 1.0 |
+| Stored bytes: a line item with its links; a shipment; an invoice | 17.1; 30.1; 29.7 | **13.1**; 28.3; 31.6 | 13.2 |
+| CPU for each of 6M shipments | 3,760 ns, cold | 4,400 cold, 1,670 warm | |
+
+The new build is no less idle here, since it now waits for the link: reading ran at 120 to 140 MB/s, and the last pages leave while nothing is read. The roll call and labelling took about 7 s.
+With 1 GB, at most 640 MB were live, and there were seven full collections of up to 0.3 s. A build by value at that heap was stopped after 30 s, so it has no figure.
+
+By arithmetic, 18 billion line items and 2 billion parents then need 205 s of 88 cores, which is twice the limit. That has not been run.
+
+| `TenantRunsBenchmark 8 1 20 80 33`, for a line | old | new |
+|---|---|---|
+| CPU in traffic with runs, less that without | 3,730 ns | 2,110 |
+| Bytes written to runs | 71 | 37 |
+| Runs: mean, most | 2.7, 4 | 2.8, 4 |
+
+The machine fell behind the peak's rate in both, and the difference includes the compaction that the longer phase brings. At 550,000 lines a second, the new figures are 1.2 cores and 20 MB/s.
+With `-Dkeys=UUID` and 15M lines, a first build took 1,780 ns a line for lines and orders together, from a cold start and beside other work, against 1,360 for 20M with integers. A line took 14.2 bytes, and none lay under no tenant.
