@@ -129,3 +129,31 @@ The first indexes covered all rows after 186 s on one apply node, where slices' 
 
 **A wrong history.** The first model's apply then rewrote the tables for eight minutes, and both read paths' indexes with them. The history's plan had sized files by all their rows, and compaction goes by live ones.
 At the full size's density that makes no difference, but the model's files fell just under the size that is left alone.
+
+### With quicker masks, keys and groups
+
+`e06a31a6` also streams groupings, and sizes its disk cache by the room that pages leave. Steps lasted 25 s, beside analysts. All 281 checked answers were right, and `verify` and the totals passed. A bug in percentiles, since mended, failed 0.2% of the queries in every step.
+
+| phase | took | limit | cores: computing, disk, stolen, idle | why |
+|---|---|---|---|---|
+| First indexes, on one apply node | 145 s, with no merge | 8.4 GB over a link of 300 MB/s: 28 s | 85%, 1%, 0, 14% | Computing. Apply had 3.7 cores, and queries without an index took 2. |
+| Warming after them | 28 s, for 4.6 GB | 15 s | 50%, 1%, 0, 49% | |
+| 1,000 | p50 3.7, p99 50 | p50 0.55 and p99 about 15, without round trips | 38%, 0, 0, 62% | Computing 54%, admission 22%, a core 17% |
+| 5,000 | 3.5, 87 | the same | 52%, 0, 0, 47% | Computing 36%, admission 36%, a core 24% |
+| 10,000 | 4.1, **187** | the same | 75%, 0, 0, 24% | Admission 56%, computing 29% |
+| 20,000 | **2.8% failed**; 1,213 answers a second | | 94%, 0, 0, 6% | Admission 85% |
+
+At 10,000, analysts had a median of 30 ms and a p90 of 191. From 1,000 to 10,000 each further query cost **2.9 ms**, and from there 1.5, by when the compiler had done more. Pauses still last up to 68 ms.
+Masks are now 8% of the samples, and no method has over 3%. The slowest queries wait for admission while a quarter of the cores is idle, so the order of work matters as much as its cost.
+
+With less cache, at `466d9208`, from an empty node. These two runs were stopped before their checks of answers.
+
+| `--cached` | load | p50, p99 | CPU for each answer, and with full caches | the slowest 1% waited for |
+|---|---|---|---|---|
+| 0.5 | 1,000 | 6.0, **117** | 21; 17 | store 76% |
+| | 5,000 | 4.1, **189** | 7.2; 6.1 | admission 39%, store 29% |
+| | 10,000 | 5.4, **366** | 5.8; 4.6 | admission 64%, store 18% |
+| 0.125 | 1,000 | 13, **465** | 37; 17 | store 94% |
+| | 3,300 | 7.4, **155** | 9.3 | store 59%, admission 23% |
+
+No tenant's query failed in those steps, but the aim of under 1% over 100 ms is missed in all. Steps this short hold 1,400 to 16,000 queries, so a p99 can rest on two pages.
