@@ -93,7 +93,7 @@ public record DataFile(
     /** Searches backward from where the column would be if none had been dropped, since each step may miss the cache. */
     static <T> @Nullable T withColumnId(List<T> items, int columnId, ToIntFunction<T> idOf) {
         int size = items.size();
-        int likeliest = Math.clamp(columnId - 1L, 0, size - 1);
+        int likeliest = Math.clamp(columnId - 1L, 0, Math.max(0, size - 1));
         for (int step = 0; step < size; step++) {
             T item = items.get(step <= likeliest ? likeliest - step : step);
             if (idOf.applyAsInt(item) == columnId) {

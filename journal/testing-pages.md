@@ -1,0 +1,42 @@
+# Testing the scan of pages from outside
+
+Pages, the tail, strays and streamed groupings replaced the whole read path of tenants at once. This is a check by a tester who wrote none of them, on running clusters against PostgreSQL 18.
+It found no wrong answer and no leak, and two bugs in apply.
+
+## Method
+
+A seeded writer changes parents, children, grandchildren, children with composite keys, and siblings, under policies for 60 uneven tenants. Parents move, go, come back, arrive late, change their keys and lose their tenant.
+After each commit it exports a snapshot. Five readers ask six queries in a `REPEATABLE READ` transaction of `live` or `applied`, some with `as_of` or in DuckDB, and each answer is compared with PostgreSQL's at that snapshot.
+One text column is a number only in some tenants' rows, and queries cast it. From run 106 on, the 2,471 errors that quoted such a value were checked to quote the tenant's own.
+
+Answers from before a later DDL on their tables, and those on which PostgreSQL fails, are not compared. The result cache was off. Of the owner's sampled `EXPLAIN`s in runs 103 to 107, 65% to 85% named a covering index; some of its queries have no tenant.
+The machine was shared, with a load of 120 to 280, so the rates were a few commits a second.
+
+| seed | parents in each table | what | commits | equal answers | found |
+|---|---|---|---|---|---|
+| 101 | 12,000 | `bigint`, UUID and long text keys; two query nodes; `kill -9` of apply twice, and of a query node | 527 | 4,170 | |
+| 102 | 40,000 | `bytea`, time and `char` keys, extreme tenants, 15 more columns of many types, random groupings and top-Ns; two owners; paused apply | 584 | 1,232 | |
+| 103 | 6,000 | 26 truncations and changes of columns; paused apply | 844 | 20,160 | |
+| 104 | 25,000 | As 102, with a disk cache of 16 MB; kept pages' files flipped, zeroed, cut or deleted 91 times | 758 | 8,607 | |
+| 105 | 90,000 | UUID keys; transactions that move most parents; `kill -9` of apply | 647 | 3,983 | The race |
+| 106 | 3,000 | A disk cache of 1 MB, rounds of 0.5 s, purges within 3 minutes, 17 DDL | 625 | 11,888 | |
+| 107 | 3,000 | 20 truncations and changes of the tenant, join and key columns | 695 | 18,825 | The stall |
+
+No answer differed. The first start of 106 was refused, rightly, for a `changes.retention` longer than `tables.purge_within`.
+
+The independent recorder of a portal ran twice on seed 77301, with three query nodes under kills, pauses and wiped disks. All 7,271 and  compared answers were right.
+Both runs fail its check that slices were used, which are gone. In the first, at a load of 270, one `as_of` read on an untouched node reached its time-out of 15 s while another node stopped. Others took up to 7 s then.
+The second run had no such violation, and the cause is not known.
+
+## The bugs
+
+**Apply stalled for good** once a parent was updated whose file is older than the column that names its tenant, or its own parent: `ADD COLUMN`, a policy, and then an `UPDATE`.
+`ColumnCache` narrows a file's index to that column, which left no chunk, and the search among no chunks threw. `ColumnCacheTest` fails without the fix.
+The answers stayed right, so only the log showed it: the writer's script does not check that `applied` moves.
+
+**A run's job could fail, and be done again,** when a delete came while two threads opened one file. The thread with the newer deletes asked for fewer parents than the kept reader showed children in the second pass.
+Now all use the kept reader. `IndexSourceTest` fails without that. The cause was found by reading, from one stack trace.
+
+## Not tested
+
+Lost or damaged objects of an index in the store, a first build by several apply nodes, runs of format 4, tables over 200,000 rows, and high rates.
