@@ -91,3 +91,17 @@ join on that column took the order's tenants for the invoice's. `TenantJoinsTest
 - A child that strays do not vouch for searches links in every query, and not once.
 
 None of these was measured.
+
+## Where everything fits, slices were faster
+
+`scripts/portal --scale 2 --target mirror --queries 8000,12000 --warm-up 50s --duration 20s --seed 7`, on an otherwise idle machine of 32 cores, with 0.5.1 and `e06a31a6` in turn.
+The node has 8 cores. These are the tenants' waits at 12,000 queries a second, in ms.
+
+| run | 0.5.1: p50, p99 | CPU for each | pages: p50, p99 | CPU of the whole run, against 0.5.1's |
+|---|---|---|---|---|
+| 1 | 1.2, 31 | 0.43 | 2.9, **231** | 1.08 |
+| 2 | 1.3, 25 | 0.46 | 3.3, **356** | 1.02 |
+| 3 | 1.2, 20 | 0.43 | 1.8, **281** | 1.10 |
+
+So at 2M rows the node no longer holds 12,000 a second under 100 ms. A tenant there has some tens of rows, so the likely cause is the fixed cost of finding and opening a page in each run, which a slice did not have.
+No profile was taken, and the new build's CPU for a query was cut from the kept output. Under 1% of its queries failed, among them two templates with the streamed percentile's fault, which has been mended since. No checked answer was wrong.
