@@ -24,7 +24,7 @@ The machine was shared, with a load of 120 to 280, so the rates were a few commi
 
 No answer differed. The first start of 106 was refused, rightly, for a `changes.retention` longer than `tables.purge_within`.
 
-The independent recorder of a portal ran twice on seed 77301, with three query nodes under kills, pauses and wiped disks. All 7,271 and  compared answers were right.
+The independent recorder of a portal ran twice on seed 77301, with three query nodes under kills, pauses and wiped disks. All 7,271 and 20,001 compared answers were right.
 Both runs fail its check that slices were used, which are gone. In the first, at a load of 270, one `as_of` read on an untouched node reached its time-out of 15 s while another node stopped. Others took up to 7 s then.
 The second run had no such violation, and the cause is not known.
 
@@ -32,7 +32,7 @@ The second run had no such violation, and the cause is not known.
 
 **Apply stalled for good** once a parent was updated whose file is older than the column that names its tenant, or its own parent: `ADD COLUMN`, a policy, and then an `UPDATE`.
 `ColumnCache` narrows a file's index to that column, which left no chunk, and the search among no chunks threw. `ColumnCacheTest` fails without the fix.
-The answers stayed right, so only the log showed it: the writer's script does not check that `applied` moves.
+The answers stayed right, so only the log showed it: the script does not check that `applied` moves. Its DDL goes by the clock, so a seed does not repeat it.
 
 **A run's job could fail, and be done again,** when a delete came while two threads opened one file. The thread with the newer deletes asked for fewer parents than the kept reader showed children in the second pass.
 Now all use the kept reader. `IndexSourceTest` fails without that. The cause was found by reading, from one stack trace.
