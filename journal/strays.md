@@ -68,3 +68,9 @@ Nine rules were each taken out, and random histories ran for 100 s. For seven, a
 Labels that are older than the rows of their run now have a test of their own. Doubts that are dropped and raised again during one search have none.
 
 On `bench portal --model 128`, with a first build of 78M entries and then 25 s of writes, samples twice a second showed no stray and no run that was not vouched for. Nothing larger has run.
+
+## The simulation hardly met them
+
+Its test requires that strays were checked, and passed. But of 200 seeds only one had any, 651 of them, and a later change to apply left that one with none, which failed the test.
+Ways to a parent were drawn from all columns of a like type, so hardly any led to a whole key. Preferring keys among those ways still gave none.
+Now one request in seven is for a child under the key of a table that has an index, beside the earlier kinds. The same 200 seeds check 2,914 strays, and every promise holds.

@@ -15,6 +15,6 @@
 
 **As a user.** With roles like Supabase's, `SET ROLE`, `SET LOCAL ROLE` and `set_config('role', …)` to a group give PostgreSQL's answers. A read with `min_position` took 0.9 to 1.6 s with `current_position()`, and 2.0 to 2.4 s with an LSN or a position of the mirror. In an outage the first answers, and the last waits until its time-out.
 
-**The scripts of earlier bugs.** 12 of the 20 on leaks were run, and all held; nine of them without the optimising compiler, to save time. The other eight, and those on losses, promises and harm, were not run to their end.
+**The scripts of earlier bugs.** 13 of the 20 on leaks were run, and all held; ten of them without the optimising compiler, to save time. The other seven, and those on losses, promises and harm, were not run to their end.
 
-**A failure.** Beside three other clusters on those cores, `RestoredBucketIT.isNotServedUntilTheNewCopyIsDone` waited 60 s in vain for a refusal, and the next case found the query node not yet listening.
+**A failure.** Beside three other clusters on those cores, `RestoredBucketIT.isNotServedUntilTheNewCopyIsDone` waited 60 s in vain for a refusal, and the next case found the query node not yet listening. Run again alone, and unchanged, all four cases passed. Starvation is the likely cause, but that was not shown.
