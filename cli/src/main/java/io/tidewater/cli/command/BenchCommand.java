@@ -123,8 +123,14 @@ public final class BenchCommand implements Callable<Integer> {
 
     @Option(
             names = "--trained",
-            description = "Starts a model with the indexes that its last training built, and empty query nodes.")
+            description =
+                    "Goes on from --train-only. A model goes back to the end of its last training, with empty query nodes.")
     boolean trained;
+
+    @Option(
+            names = "--train-only",
+            description = "Loads and trains the cluster in --dir, and ends before the first commit of the traffic.")
+    boolean trainOnly;
 
     @Option(names = "--analyses", description = "The portal's queries across all tenants each second (default: 5).")
     double analyses = 5;
@@ -220,6 +226,10 @@ public final class BenchCommand implements Callable<Integer> {
     @Nullable
     Path timeline;
 
+    @Option(names = "--query-log", paramLabel = "FILE", description = "Writes each of the portal's queries as CSV.")
+    @Nullable
+    Path queryLog;
+
     @Mixin
     TrafficCluster cluster = new TrafficCluster();
 
@@ -259,6 +269,7 @@ public final class BenchCommand implements Callable<Integer> {
                 historyTimeout,
                 drivers,
                 Optional.ofNullable(timeline),
+                Optional.ofNullable(queryLog),
                 portal,
                 hasPortal(),
                 trained,
@@ -266,6 +277,9 @@ public final class BenchCommand implements Callable<Integer> {
                     new ModelFolder(local).keepTraining();
                     own.leaveCoresToQueryNodes(local);
                 }));
+        if (trainOnly) {
+            return Run.train(benched, workload, options) ? 0 : 1;
+        }
         Report report = Run.execute(benched, workload, scenario, options);
         report.print(System.out);
         return report.passed() ? 0 : 1;
@@ -288,8 +302,12 @@ public final class BenchCommand implements Callable<Integer> {
 
     private Optional<ModelMachine> machine(HistoryName history) {
         if (model == null) {
-            if (cached != null || trained) {
-                throw new UserError("--cached and --trained need --model.");
+            if (cached != null) {
+                throw new UserError("--cached needs --model.");
+            }
+            if ((trained || trainOnly)
+                    && !(LocalCluster.exists(cluster.dir) && variants.contains(Workload.Variant.LIVED_IN))) {
+                throw new UserError("--trained and --train-only need --model, or a cluster with a history in --dir.");
             }
             return Optional.empty();
         }

@@ -15,6 +15,7 @@ import java.util.Set;
  * @param training queries with other parameters, before any traffic
  * @param drivers the machines that drive the analysts, if this one does not
  * @param timelineFile gets one line of figures for each second
+ * @param queryLog gets one line for each of the portal's queries
  * @param checksPortal whether a PostgreSQL of this machine is asked the portal's sampled queries again
  * @param isLoaded whether the cluster has the starting rows already
  * @param beforeTraffic runs once the training has ended
@@ -26,6 +27,7 @@ public record RunOptions(
         Duration historyTimeout,
         List<InetSocketAddress> drivers,
         Optional<Path> timelineFile,
+        Optional<Path> queryLog,
         Optional<PortalOptions> portal,
         boolean checksPortal,
         boolean isLoaded,
@@ -38,6 +40,7 @@ public record RunOptions(
                 Set.of(),
                 Duration.ZERO,
                 List.of(),
+                Optional.empty(),
                 Optional.empty(),
                 Optional.of(portal),
                 false,

@@ -111,6 +111,7 @@ public final class PortalCrowd {
         record.add(new PortalQuery(
                 request.template().name(),
                 PortalQuery.Sender.of(request),
+                request.viewer(),
                 node,
                 ended - nanos / 1000,
                 ended,

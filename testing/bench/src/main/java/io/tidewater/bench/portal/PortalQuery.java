@@ -1,5 +1,6 @@
 package io.tidewater.bench.portal;
 
+import com.google.common.base.Joiner;
 import io.tidewater.bench.dashboard.Analysts.Read;
 import io.tidewater.bench.kestrel.Micros;
 import java.util.Optional;
@@ -8,6 +9,7 @@ import java.util.OptionalLong;
 /**
  * What became of one query of a {@link PortalCrowd}. Times are {@link Micros}.
  *
+ * @param tenant its rank by size, from 0
  * @param node the query node that it was first sent to
  * @param position 0 if it failed
  * @param failure an SQLSTATE, or {@link Reply.Failure#TIMEOUT}
@@ -15,12 +17,15 @@ import java.util.OptionalLong;
 public record PortalQuery(
         String template,
         Sender sender,
+        int tenant,
         int node,
         long due,
         long ended,
         int microsOnConnection,
         long position,
         Optional<String> failure) {
+    static final String CSV_HEADER = "due_ms,template,sender,tenant,node,wait_us,on_connection_us,failure";
+
     public enum Sender {
         TEN_LARGEST,
         NEXT_NINETY,
@@ -39,13 +44,34 @@ public record PortalQuery(
     /** The same by another machine's clock. */
     public PortalQuery earlierBy(long micros) {
         return new PortalQuery(
-                template.intern(), sender, node, due - micros, ended - micros, microsOnConnection, position, failure);
+                template.intern(),
+                sender,
+                tenant,
+                node,
+                due - micros,
+                ended - micros,
+                microsOnConnection,
+                position,
+                failure);
     }
 
     /** It is none of the five panels. */
     public Read asRead() {
         return new Read(
                 0, due, due + waited(), failure.isPresent() ? OptionalLong.empty() : OptionalLong.of(position), false);
+    }
+
+    String asCsv(long start) {
+        return Joiner.on(',')
+                .join(
+                        (due - start) / 1000,
+                        template,
+                        sender,
+                        tenant,
+                        node + 1,
+                        ended - due,
+                        microsOnConnection,
+                        failure.orElse(""));
     }
 
     /** A failure counts as a time-out. */

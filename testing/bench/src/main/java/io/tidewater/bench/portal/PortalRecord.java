@@ -46,6 +46,13 @@ public final class PortalRecord {
                 .map(PortalQuery::asRead);
     }
 
+    /** A header, and a line for each query. */
+    public Iterable<String> csv(long start) {
+        return () -> Stream.concat(
+                        Stream.of(PortalQuery.CSV_HEADER), queries.stream().map(query -> query.asCsv(start)))
+                .iterator();
+    }
+
     public PortalFigures figures(long from, long to) {
         return PortalFigures.of(
                 queries.stream()
