@@ -14,7 +14,6 @@ import java.sql.SQLException;
 import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Random;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
@@ -64,6 +63,7 @@ class AggregatesDifferentialTest {
     private static DuckDbMirror duckDb;
     private static DuckDbMirror inJava;
     private static JavaMirror inBatches;
+    private static JavaMirror inDrawnBatches;
 
     @BeforeAll
     static void load() throws SQLException {
@@ -73,8 +73,8 @@ class AggregatesDifferentialTest {
         Corpus.execute(postgres, READINGS);
         duckDb = new DuckDbMirror(postgres);
         inJava = new JavaMirror(postgres);
-        var asked = new AtomicInteger();
-        inBatches = new JavaMirror(postgres, JavaMirror.helpers(() -> asked.incrementAndGet() % 11 != 0));
+        inBatches = new JavaMirror(postgres, Schedule.onThreads(11));
+        inDrawnBatches = new JavaMirror(postgres, Schedule.drawn(SEED));
     }
 
     @AfterAll
@@ -83,6 +83,7 @@ class AggregatesDifferentialTest {
         duckDb.close();
         inJava.close();
         inBatches.close();
+        inDrawnBatches.close();
     }
 
     @Test
@@ -119,6 +120,7 @@ class AggregatesDifferentialTest {
 
         assertAlike(queries, query -> duckDb.answer(query, ZoneOffset.UTC), inJava);
         assertAlike(queries, query -> duckDb.answer(query, ZoneOffset.UTC), inBatches);
+        assertAlike(queries, query -> duckDb.answer(query, ZoneOffset.UTC), inDrawnBatches);
     }
 
     @ParameterizedTest
@@ -142,6 +144,7 @@ class AggregatesDifferentialTest {
         int before = inBatches.streamedRuns();
 
         assertAlike(List.of(Probe.of(query)), probe -> Answer.of(postgres, probe), inBatches);
+        assertAlike(List.of(Probe.of(query)), probe -> Answer.of(postgres, probe), inDrawnBatches);
 
         assertThat(inBatches.streamedRuns() > before).isEqualTo(streams);
     }
@@ -213,6 +216,7 @@ class AggregatesDifferentialTest {
     private static void bothAnswerAsPostgres(List<Probe> queries) {
         assertAlike(queries, query -> Answer.of(postgres, query), inJava);
         assertAlike(queries, query -> Answer.of(postgres, query), inBatches);
+        assertAlike(queries, query -> Answer.of(postgres, query), inDrawnBatches);
         assertAlike(queries, query -> Answer.of(postgres, query), duckDb);
     }
 

@@ -8,7 +8,7 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
 
-/** The dialect's comparisons with PostgreSQL, of plans that Java runs. */
+/** The dialect's comparisons with PostgreSQL, of plans that Java runs with all their rows held. */
 @Slow
 class DifferentialInJavaTest extends DifferentialTest {
     /** A few of those listed are refused by DuckDB alone. */
@@ -19,6 +19,6 @@ class DifferentialInJavaTest extends DifferentialTest {
 
     @Override
     DuckDbMirror mirrorOf(Connection postgres) throws SQLException {
-        return new JavaMirror(postgres, JavaMirror.helpers(() -> false));
+        return new JavaMirror(postgres);
     }
 }

@@ -10,12 +10,10 @@ import io.tidewater.dialect.type.SqlType;
 import io.tidewater.dialect.value.ValueText;
 import io.tidewater.executor.expression.NotCompilable;
 import io.tidewater.executor.operator.CompiledQuery;
-import io.tidewater.executor.operator.Helpers;
 import io.tidewater.executor.operator.Streams;
 import io.tidewater.executor.operator.TooLarge;
 import io.tidewater.executor.vector.Representation;
 import io.tidewater.scan.Batch;
-import io.tidewater.scan.Cancellation;
 import io.tidewater.scan.Scan;
 import io.tidewater.table.vector.BytesVector;
 import io.tidewater.table.vector.ColumnVector;
@@ -31,7 +29,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.BooleanSupplier;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 
@@ -44,7 +41,7 @@ final class JavaMirror extends DuckDbMirror {
     private static final int UNUSED_ENTRIES = 3;
 
     private final Multiset<String> leftToDuckDb = TreeMultiset.create();
-    private final Helpers helpers;
+    private Schedule schedule;
     private int runs;
     private int streamedRuns;
 
@@ -52,26 +49,14 @@ final class JavaMirror extends DuckDbMirror {
         this(postgres, null);
     }
 
-    /** @param helpers if given, every grouping and top-N that can takes its largest scan block by block */
-    JavaMirror(Connection postgres, Helpers helpers) throws SQLException {
+    /** @param schedule if given, every grouping and top-N that can takes its largest scan block by block */
+    JavaMirror(Connection postgres, Schedule schedule) throws SQLException {
         super(postgres);
-        this.helpers = helpers;
+        this.schedule = schedule;
     }
 
-    /** Three threads beside the caller's, for as long as they are free. */
-    static Helpers helpers(BooleanSupplier areFree) {
-        return new Helpers(
-                Thread::startVirtualThread,
-                new Cancellation() {
-                    @Override
-                    public void check() {}
-
-                    @Override
-                    public int freeThreads() {
-                        return areFree.getAsBoolean() ? 4 : 0;
-                    }
-                },
-                BooleanSupplier::getAsBoolean);
+    void follow(Schedule next) {
+        schedule = next;
     }
 
     int runsLeftToDuckDb() {
@@ -105,14 +90,20 @@ final class JavaMirror extends DuckDbMirror {
     }
 
     private CompiledQuery.Result inJava(CompiledQuery query, Binding binding, IntFunction<Scan> scans) {
-        if (helpers == null) {
+        if (schedule == null) {
             return query.run(binding.evaluator(), scans, MAX_ROWS, () -> {});
         }
         List<Scan> all =
                 IntStream.range(0, binding.scans().size()).mapToObj(scans).toList();
-        Streams streams = query.streams(all::get, _ -> true);
+        Streams chosen = query.streams(all::get, _ -> true);
+        List<Scan> dealt = IntStream.range(0, all.size())
+                .mapToObj(index -> chosen.contains(index)
+                        ? new GivenScan(schedule.order().apply(((GivenScan) all.get(index)).batches()))
+                        : all.get(index))
+                .toList();
+        Streams streams = query.streams(dealt::get, _ -> true);
         streamedRuns += streams.isEmpty() ? 0 : 1;
-        return query.run(binding.evaluator(), streams, helpers, MAX_ROWS, () -> {});
+        return query.run(binding.evaluator(), streams, schedule.helpers(), MAX_ROWS, () -> {});
     }
 
     private Scan scan(Translation translation, Binding binding, int index, ScanSql.Form form) {

@@ -3,6 +3,7 @@ package io.tidewater.dialect;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Splitter;
+import com.google.common.collect.Maps;
 import io.tidewater.testkit.Slow;
 import io.tidewater.testkit.TestPostgres;
 import io.tidewater.testkit.corpus.Answer;
@@ -12,9 +13,11 @@ import io.tidewater.testkit.corpus.Verdicts;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.ZoneId;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
-import java.util.concurrent.atomic.AtomicInteger;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -30,9 +33,14 @@ import org.junit.jupiter.params.provider.ValueSource;
 class StreamingDifferentialTest {
     private static final long SEED = Long.getLong("streaming.seed", 1);
     private static final int QUERIES = Integer.getInteger("streaming.queries", 150);
+    private static final int SCHEDULES = Integer.getInteger("streaming.schedules", 4);
+    private static final Schedule ON_THREADS = Schedule.onThreads(23);
     private static final String ZONE = "America/New_York";
 
-    /** Some children have no parent, and the last are out of their parents' order. The days cross a change of the clocks. */
+    /**
+     * Some children have no parent, and the last are out of their parents' order. The days cross a change of the clocks.
+     * {@code loose} has both 0 and 0.00, of which a maximum may show either, and {@code uneven} has only the first.
+     */
     private static final String TABLES = """
             SELECT setseed(0.25);
             CREATE FUNCTION draw(bound int) RETURNS int LANGUAGE sql AS 'SELECT CASE WHEN random() > 0.05 THEN floor(random() * bound)::int END';
@@ -48,6 +56,8 @@ class StreamingDifferentialTest {
                 draw(3) > 0 AS flag, make_interval(0, 0, 0, draw(4)) AS span,
                 CASE WHEN id % 1500 = 0 THEN 'infinity' ELSE timestamptz '2025-11-01 12:00+00' + id * interval '41 seconds' END AS at
                 FROM (SELECT id, CASE WHEN id > 2600 THEN draw(330) ELSE id / 8 END AS parent FROM generate_series(1, 3000) id) c;
+            ALTER TABLE children ADD uneven numeric;
+            UPDATE children SET uneven = CASE WHEN loose = 0 THEN 0 ELSE loose END;
             ALTER TABLE parents ADD PRIMARY KEY (id);
             ALTER TABLE kinds ADD PRIMARY KEY (id);
             ALTER TABLE children ADD PRIMARY KEY (id);
@@ -80,7 +90,7 @@ class StreamingDifferentialTest {
     private static final String AGGREGATES = """
             count(*); count(c.sku); count(p.id); sum(c.quantity); sum(c.big); sum(c.amount); sum(c.wide); sum(c.loose); sum(c.x); avg(c.amount); avg(c.x);
             sum(c.amount * c.quantity - p.weight); sum(c.amount::float8 * 0 + c.x * k.id); sum(c.span); min(c.amount); max(c.big); max(c.x); min(c.at); max(p.at);
-            max(c.loose); min(c.wide); max(c.sku); min(k.name); bool_and(c.flag); max(CASE WHEN c.id > 1500 THEN c.amount ELSE 0.005 END);
+            max(c.uneven); min(c.wide); max(c.sku); min(k.name); bool_and(c.flag); max(CASE WHEN c.id > 1500 THEN c.amount ELSE 0.005 END);
             sum(CASE WHEN c.flag THEN c.amount ELSE 0 END); count(DISTINCT ?); count(DISTINCT ?); count(DISTINCT c.loose); sum(DISTINCT c.quantity);
             percentile_cont(0.5) WITHIN GROUP (ORDER BY c.x); percentile_disc(0.9) WITHIN GROUP (ORDER BY c.far DESC)""";
 
@@ -94,8 +104,7 @@ class StreamingDifferentialTest {
         Corpus.createDatabase(server, "family");
         postgres = server.connect("family");
         Corpus.execute(postgres, TABLES);
-        var asked = new AtomicInteger();
-        mirror = new JavaMirror(postgres, JavaMirror.helpers(() -> asked.incrementAndGet() % 23 != 0));
+        mirror = new JavaMirror(postgres, ON_THREADS);
         Corpus.execute(postgres, "SET TimeZone = '" + ZONE + "'");
     }
 
@@ -134,7 +143,23 @@ class StreamingDifferentialTest {
     }
 
     @Test
+    void anExtremeAmongEqualNumericsIsOneOfThem() {
+        Set<Answer> shown = new HashSet<>();
+        for (int seed = 0; seed < 32; seed++) {
+            mirror.follow(Schedule.drawn(seed));
+            shown.add(mirror.answer(Probe.of("SELECT min(loose) FROM children"), ZoneId.of(ZONE)));
+        }
+
+        assertThat(shown)
+                .containsExactlyInAnyOrder(
+                        Answer.of(postgres, Probe.of("SELECT min(loose) FROM children WHERE id <= 2000")),
+                        Answer.of(postgres, Probe.of("SELECT min(loose) FROM children WHERE id > 2000")));
+    }
+
+    @Test
     void anErrorInALateBlockEndsTheRun() {
+        mirror.follow(ON_THREADS);
+
         assertThat(mirror.answer(Probe.of("SELECT sum(1 / (id - 2950)) FROM children"), ZoneId.of(ZONE)))
                 .isInstanceOfSatisfying(
                         Answer.Failure.class,
@@ -190,9 +215,17 @@ class StreamingDifferentialTest {
     }
 
     private static void assertStreamedAlike(List<Probe> queries) {
+        Map<Probe, Answer> expected = Maps.toMap(queries, query -> Answer.of(postgres, query));
+        for (int i = 0; i < SCHEDULES; i++) {
+            assertStreamedAlike(queries, expected, Schedule.drawn(SEED + i));
+        }
+        assertStreamedAlike(queries, expected, ON_THREADS);
+    }
+
+    private static void assertStreamedAlike(List<Probe> queries, Map<Probe, Answer> expected, Schedule schedule) {
+        mirror.follow(schedule);
         int before = mirror.streamedRuns();
-        Verdicts verdicts = Verdicts.of(
-                queries, query -> Answer.of(postgres, query), query -> mirror.answer(query, ZoneId.of(ZONE)), 0);
+        Verdicts verdicts = Verdicts.of(queries, expected::get, query -> mirror.answer(query, ZoneId.of(ZONE)), 0);
 
         assertThat(verdicts.wrong()).isEmpty();
         assertThat(verdicts.same())
