@@ -2,9 +2,10 @@ package io.tidewater.executor.aggregate;
 
 import io.tidewater.dialect.plan.Aggregate;
 import io.tidewater.dialect.plan.AggregateFunction;
-import io.tidewater.executor.key.DistinctValues;
 import io.tidewater.executor.vector.Representation;
 import io.tidewater.executor.vector.Vector;
+import io.tidewater.table.codec.ByteInput;
+import io.tidewater.table.codec.ByteOutput;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
@@ -17,7 +18,7 @@ interface Accumulator {
             return Optional.empty();
         } else if (call.clauses().distinct() && call.function() == AggregateFunction.COUNT) {
             var counted = Representation.of(call.arguments().getFirst().type());
-            return Optional.of(() -> new DistinctCounts(new DistinctValues(counted)));
+            return Optional.of(() -> new DistinctCounts(counted));
         } else if (Totals.canKeep(call)) {
             return call.clauses().distinct() ? Optional.empty() : Optional.of(() -> new GrowingTotals(call));
         }
@@ -56,6 +57,12 @@ interface Accumulator {
      * @param groupOf for each of the other's groups, the one here
      */
     void merge(Accumulator other, int[] groupOf, int groups);
+
+    /** For {@link #readFrom} on another node. It has had a batch, and is of no use afterwards. */
+    void writeTo(ByteOutput out, int groups);
+
+    /** Makes a new one stand for the one that was written. It can then only be {@linkplain #merge merged} into another. */
+    void readFrom(ByteInput in, int groups);
 
     /** At least one batch must have been added, if only an empty one. It is of no use afterwards. */
     Vector results(int groups);

@@ -11,12 +11,15 @@ import io.tidewater.executor.expression.Evaluation;
 import io.tidewater.executor.vector.Rows;
 import io.tidewater.executor.vector.Selections;
 import io.tidewater.executor.vector.Vector;
+import io.tidewater.table.codec.ByteInput;
+import io.tidewater.table.codec.ByteOutput;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -24,14 +27,16 @@ import org.jspecify.annotations.Nullable;
 /** The aggregates of one grouping, ready to be computed. Any number of runs may share them. */
 public final class Aggregates {
     private final List<Filtered> byFilter;
+    private final List<Aggregate> calls;
     private final int count;
 
     /** The calls that have one FILTER. Their arguments are computed only for the rows that pass it. */
     private record Filtered(@Nullable CompiledExpression filter, SharedInputs inputs, List<CompiledCall> calls) {}
 
-    private Aggregates(List<Filtered> byFilter, int count) {
+    private Aggregates(List<Filtered> byFilter, List<Aggregate> calls) {
         this.byFilter = byFilter;
-        this.count = count;
+        this.calls = calls;
+        count = calls.size();
     }
 
     /** @param calls without windows, and not of {@link AggregateFunction#GROUPING} */
@@ -46,7 +51,7 @@ public final class Aggregates {
                             new ArrayList<>()));
             filtered.calls.add(new CompiledCall(i, calls.get(i), filtered.inputs, compiler));
         }
-        return new Aggregates(List.copyOf(byFilter.values()), calls.size());
+        return new Aggregates(List.copyOf(byFilter.values()), calls);
     }
 
     /** Whether the rows may come in several batches, and in any order. */
@@ -117,6 +122,26 @@ public final class Aggregates {
             for (int i = 0; i < count; i++) {
                 Objects.requireNonNull(states[i]).merge(Objects.requireNonNull(other.states[i]), groupOf, groups);
             }
+        }
+
+        /** @param apart values that no other state, with which this one is ever merged, can have seen too */
+        public void writeTo(ByteOutput out, int groups, Set<? extends Expr> apart) {
+            for (int i = 0; i < count; i++) {
+                if (states[i] instanceof DistinctCounts distinct
+                        && apart.containsAll(calls.get(i).arguments())) {
+                    distinct.settle(groups);
+                }
+                Objects.requireNonNull(states[i]).writeTo(out, groups);
+            }
+        }
+
+        /** Merges a state that was written. */
+        public void mergeFrom(ByteInput in, int[] groupOf, int groups) {
+            var other = new Accumulated(true);
+            for (Accumulator state : other.states) {
+                Objects.requireNonNull(state).readFrom(in, groupOf.length);
+            }
+            merge(other, groupOf, groups);
         }
 
         /** At least one batch must have been added, if only an empty one. The results stay charged. */

@@ -4,7 +4,10 @@ import io.tidewater.dialect.type.SqlType;
 import io.tidewater.executor.vector.Appender;
 import io.tidewater.executor.vector.LongValues;
 import io.tidewater.executor.vector.Representation;
+import io.tidewater.executor.vector.StateCodec;
 import io.tidewater.executor.vector.Vector;
+import io.tidewater.table.codec.ByteInput;
+import io.tidewater.table.codec.ByteOutput;
 import java.util.Arrays;
 import java.util.List;
 
@@ -39,6 +42,16 @@ final class Counts extends Totals {
     @Override
     public void merge(Totals other, int[] groupOf) {
         mergeLongs(((Counts) other).counts, counts, groupOf);
+    }
+
+    @Override
+    public void writeTo(ByteOutput out, int count) {
+        StateCodec.writeLongs(out, counts, count);
+    }
+
+    @Override
+    public void readFrom(ByteInput in) {
+        StateCodec.readLongs(in, counts);
     }
 
     @Override

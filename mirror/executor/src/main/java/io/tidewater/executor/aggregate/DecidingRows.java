@@ -2,6 +2,8 @@ package io.tidewater.executor.aggregate;
 
 import io.tidewater.executor.key.Groups;
 import io.tidewater.executor.vector.Vector;
+import io.tidewater.table.codec.ByteInput;
+import io.tidewater.table.codec.ByteOutput;
 import java.util.Arrays;
 import java.util.List;
 
@@ -62,6 +64,17 @@ final class DecidingRows implements Accumulator {
         kept = new KeptRows();
         kept.add(inputs, choice.rows(inputs, groupOfRow, groups), groupOfRow);
         lastChosen = kept.size();
+    }
+
+    @Override
+    public void writeTo(ByteOutput out, int groups) {
+        chooseAgain(groups);
+        kept.writeTo(out);
+    }
+
+    @Override
+    public void readFrom(ByteInput in, int groups) {
+        kept.readFrom(in);
     }
 
     @Override

@@ -2,7 +2,11 @@ package io.tidewater.executor.aggregate;
 
 import io.tidewater.dialect.value.ExactSum;
 import io.tidewater.dialect.value.Moments;
+import io.tidewater.executor.vector.StateCodec;
+import io.tidewater.table.codec.ByteInput;
+import io.tidewater.table.codec.ByteOutput;
 import java.util.Arrays;
+import java.util.List;
 import java.util.stream.IntStream;
 
 /** The exact sums that {@link Moments#ofSums} takes, of the same terms as DuckDB's. Each is kept as in {@link FloatSums}. */
@@ -45,6 +49,24 @@ final class FineSums {
             notFinite[at] += other.notFinite[at];
             rests[at] = rests[at].plus(other.rests[at]);
         }
+    }
+
+    void writeTo(ByteOutput out) {
+        out.writeVarLong(count);
+        for (double[] terms : List.of(rounded, lost, notFinite)) {
+            StateCodec.writeDoubles(out, terms, terms.length);
+        }
+        for (ExactSum rest : rests) {
+            StateCodec.writeSum(out, rest);
+        }
+    }
+
+    void readFrom(ByteInput in) {
+        count = in.readVarLong();
+        for (double[] terms : List.of(rounded, lost, notFinite)) {
+            StateCodec.readDoubles(in, terms);
+        }
+        Arrays.setAll(rests, _ -> StateCodec.readSum(in));
     }
 
     long count() {

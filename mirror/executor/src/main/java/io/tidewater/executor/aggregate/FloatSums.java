@@ -8,8 +8,11 @@ import io.tidewater.dialect.value.ExactSum;
 import io.tidewater.dialect.value.Footprint;
 import io.tidewater.executor.vector.Appender;
 import io.tidewater.executor.vector.LongValues;
+import io.tidewater.executor.vector.StateCodec;
 import io.tidewater.executor.vector.Vector;
 import io.tidewater.pgsql.PgException;
+import io.tidewater.table.codec.ByteInput;
+import io.tidewater.table.codec.ByteOutput;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -133,6 +136,32 @@ final class FloatSums extends Totals {
             ExactSum rest = other.rest(group);
             if (rest != null) {
                 addRest(groupOf[group], rest);
+            }
+        }
+    }
+
+    @Override
+    public void writeTo(ByteOutput out, int count) {
+        StateCodec.writeLongs(out, counts, count);
+        unusual.writeTo(out, count);
+        StateCodec.writeDoubles(out, rounded, count);
+        StateCodec.writeDoubles(out, lost, count);
+        out.writeVarLong(rests == null ? 0 : count);
+        for (int group = 0; rests != null && group < count; group++) {
+            StateCodec.writeSum(out, rest(group));
+        }
+    }
+
+    @Override
+    public void readFrom(ByteInput in) {
+        StateCodec.readLongs(in, counts);
+        unusual.readFrom(in);
+        StateCodec.readDoubles(in, rounded);
+        StateCodec.readDoubles(in, lost);
+        for (int group = 0, count = in.readVarInt(); group < count; group++) {
+            ExactSum rest = StateCodec.readSum(in);
+            if (rest.units().signum() != 0) {
+                addRest(group, rest);
             }
         }
     }

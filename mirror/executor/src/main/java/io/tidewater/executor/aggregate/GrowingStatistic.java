@@ -6,6 +6,8 @@ import io.tidewater.executor.vector.Appender;
 import io.tidewater.executor.vector.LongValues;
 import io.tidewater.executor.vector.Selections;
 import io.tidewater.executor.vector.Vector;
+import io.tidewater.table.codec.ByteInput;
+import io.tidewater.table.codec.ByteOutput;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -70,6 +72,24 @@ final class GrowingStatistic implements Accumulator {
         return IntStream.range(0, groupOfRow.length)
                 .filter(row -> isSmall(groupOfRow[row]))
                 .toArray();
+    }
+
+    @Override
+    public void writeTo(ByteOutput out, int groups) {
+        reserve(groups);
+        for (int group = 0; group < groups; group++) {
+            sums[group].writeTo(out);
+        }
+        early.writeTo(out);
+    }
+
+    @Override
+    public void readFrom(ByteInput in, int groups) {
+        reserve(groups);
+        for (int group = 0; group < groups; group++) {
+            sums[group].readFrom(in);
+        }
+        early.readFrom(in);
     }
 
     @Override

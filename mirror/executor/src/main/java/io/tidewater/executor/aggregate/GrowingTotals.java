@@ -3,6 +3,8 @@ package io.tidewater.executor.aggregate;
 import io.tidewater.dialect.plan.Aggregate;
 import io.tidewater.executor.vector.Selections;
 import io.tidewater.executor.vector.Vector;
+import io.tidewater.table.codec.ByteInput;
+import io.tidewater.table.codec.ByteOutput;
 import java.util.List;
 
 /** {@link Totals} with room for more groups than there are yet. */
@@ -61,6 +63,20 @@ final class GrowingTotals implements Accumulator {
             larger.merge(totals, Selections.all(totals.groups));
             totals = larger;
         }
+    }
+
+    @Override
+    public void writeTo(ByteOutput out, int groups) {
+        reserve(groups);
+        count();
+        totals.writeTo(out, groups);
+    }
+
+    @Override
+    public void readFrom(ByteInput in, int groups) {
+        totals = Totals.of(call, groups);
+        totals.readFrom(in);
+        uncounted = -1;
     }
 
     @Override

@@ -3,8 +3,11 @@ package io.tidewater.executor.aggregate;
 import io.tidewater.dialect.type.SqlType;
 import io.tidewater.dialect.value.ValueRange;
 import io.tidewater.executor.vector.Appender;
+import io.tidewater.executor.vector.StateCodec;
 import io.tidewater.executor.vector.Vector;
 import io.tidewater.pgsql.codec.Interval;
+import io.tidewater.table.codec.ByteInput;
+import io.tidewater.table.codec.ByteOutput;
 import java.util.List;
 
 /** Sums intervals field by field. The microseconds are added in two halves, so that only a result can overflow. */
@@ -38,6 +41,16 @@ final class IntervalSums extends Totals {
         mergeLongs(other.days, days, groupOf);
         mergeLongs(other.highMicros, highMicros, groupOf);
         mergeLongs(other.lowMicros, lowMicros, groupOf);
+    }
+
+    @Override
+    public void writeTo(ByteOutput out, int count) {
+        List.of(counts, months, days, highMicros, lowMicros).forEach(field -> StateCodec.writeLongs(out, field, count));
+    }
+
+    @Override
+    public void readFrom(ByteInput in) {
+        List.of(counts, months, days, highMicros, lowMicros).forEach(field -> StateCodec.readLongs(in, field));
     }
 
     @Override

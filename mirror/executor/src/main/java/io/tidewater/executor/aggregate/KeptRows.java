@@ -2,7 +2,10 @@ package io.tidewater.executor.aggregate;
 
 import io.tidewater.executor.vector.Appender;
 import io.tidewater.executor.vector.Selections;
+import io.tidewater.executor.vector.StateCodec;
 import io.tidewater.executor.vector.Vector;
+import io.tidewater.table.codec.ByteInput;
+import io.tidewater.table.codec.ByteOutput;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -32,6 +35,17 @@ final class KeptRows {
 
     void addAll(KeptRows other, int[] groupOf) {
         add(other.inputs(), Selections.all(other.size), Selections.compose(groupOf, other.groupOfRow()));
+    }
+
+    void writeTo(ByteOutput out) {
+        StateCodec.writeVectors(out, inputs());
+        StateCodec.writeInts(out, groups, size);
+    }
+
+    void readFrom(ByteInput in) {
+        List<Vector> inputs = StateCodec.readVectors(in);
+        int[] groupOfRow = StateCodec.readInts(in);
+        add(inputs, Selections.all(groupOfRow.length), groupOfRow);
     }
 
     List<Vector> inputs() {

@@ -3,7 +3,10 @@ package io.tidewater.executor.aggregate;
 import io.tidewater.executor.vector.LongValues;
 import io.tidewater.executor.vector.Representation;
 import io.tidewater.executor.vector.Selections;
+import io.tidewater.executor.vector.StateCodec;
 import io.tidewater.executor.vector.Vector;
+import io.tidewater.table.codec.ByteInput;
+import io.tidewater.table.codec.ByteOutput;
 import io.tidewater.table.vector.Bits;
 import java.util.Arrays;
 import java.util.List;
@@ -77,6 +80,16 @@ final class LongExtremes implements Accumulator {
     @Override
     public void merge(Accumulator other, int[] groupOf, int groups) {
         add(List.of(other.results(groupOf.length)), new BatchGroups(groupOf, groups));
+    }
+
+    @Override
+    public void writeTo(ByteOutput out, int groups) {
+        StateCodec.writeVector(out, results(groups));
+    }
+
+    @Override
+    public void readFrom(ByteInput in, int groups) {
+        add(List.of(StateCodec.readVector(in)), new BatchGroups(Selections.all(groups), groups));
     }
 
     @Override

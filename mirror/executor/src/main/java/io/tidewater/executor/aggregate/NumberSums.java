@@ -10,9 +10,12 @@ import io.tidewater.executor.vector.Decimal128;
 import io.tidewater.executor.vector.DecimalAppender;
 import io.tidewater.executor.vector.LongValues;
 import io.tidewater.executor.vector.Representation;
+import io.tidewater.executor.vector.StateCodec;
 import io.tidewater.executor.vector.Unscaled;
 import io.tidewater.executor.vector.Vector;
 import io.tidewater.executor.vector.WideDecimals;
+import io.tidewater.table.codec.ByteInput;
+import io.tidewater.table.codec.ByteOutput;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.math.RoundingMode;
@@ -232,6 +235,31 @@ final class NumberSums extends Totals {
 
     private @Nullable BigDecimal overflow(int group) {
         return overflows == null ? null : overflows[group];
+    }
+
+    @Override
+    public void writeTo(ByteOutput out, int count) {
+        out.writeZigZag(scale);
+        out.writeVarLong(bound);
+        StateCodec.writeLongs(out, unscaled, count);
+        scales.writeTo(out, count);
+        out.writeVarLong(overflows == null ? 0 : count);
+        for (int group = 0; overflows != null && group < count; group++) {
+            StateCodec.writeValue(out, overflow(group));
+        }
+    }
+
+    @Override
+    public void readFrom(ByteInput in) {
+        scale = (int) in.readZigZag();
+        bound = in.readVarLong();
+        StateCodec.readLongs(in, unscaled);
+        scales.readFrom(in);
+        for (int group = 0, count = in.readVarInt(); group < count; group++) {
+            if (StateCodec.readValue(in) instanceof BigDecimal overflow) {
+                addBig(group, overflow);
+            }
+        }
     }
 
     @Override

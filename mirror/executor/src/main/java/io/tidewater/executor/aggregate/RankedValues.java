@@ -6,7 +6,10 @@ import io.tidewater.dialect.value.Footprint;
 import io.tidewater.executor.vector.Appender;
 import io.tidewater.executor.vector.LongValues;
 import io.tidewater.executor.vector.Representation;
+import io.tidewater.executor.vector.StateCodec;
 import io.tidewater.executor.vector.Vector;
+import io.tidewater.table.codec.ByteInput;
+import io.tidewater.table.codec.ByteOutput;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -118,6 +121,31 @@ final class RankedValues implements Accumulator {
             ofGroups = Arrays.copyOf(ofGroups, Math.max(groups, 2 * before));
             for (int group = before; group < ofGroups.length; group++) {
                 ofGroups[group] = new Blocks();
+            }
+        }
+    }
+
+    @Override
+    public void writeTo(ByteOutput out, int groups) {
+        StateCodec.writeValue(out, fraction);
+        if (keeper == null) {
+            reserve(groups);
+            for (int group = 0; group < groups; group++) {
+                out.writeList(ofGroups[group].close(), block -> StateCodec.writeLongs(out, block, block.length));
+            }
+        }
+    }
+
+    @Override
+    public void readFrom(ByteInput in, int groups) {
+        fraction = StateCodec.readValue(in);
+        if (keeper == null) {
+            reserve(groups);
+            for (int group = 0; group < groups; group++) {
+                for (long[] block : in.readList(() -> StateCodec.readLongs(in))) {
+                    ofGroups[group].full.add(block);
+                    count += block.length;
+                }
             }
         }
     }

@@ -1,5 +1,8 @@
 package io.tidewater.executor.aggregate;
 
+import io.tidewater.executor.vector.StateCodec;
+import io.tidewater.table.codec.ByteInput;
+import io.tidewater.table.codec.ByteOutput;
 import java.util.Arrays;
 
 /** For each group, how many of its values are of each kind. A kind takes room only once it has been met. */
@@ -68,6 +71,20 @@ final class Tallies {
             }
         }
         return sum;
+    }
+
+    void writeTo(ByteOutput out, int groups) {
+        out.writeVarLong(kinds.length);
+        for (int at = 0; at < kinds.length; at++) {
+            out.writeZigZag(kinds[at]);
+            StateCodec.writeLongs(out, counts[at], groups);
+        }
+    }
+
+    void readFrom(ByteInput in) {
+        for (int left = in.readVarInt(); left > 0; left--) {
+            StateCodec.readLongs(in, of((int) in.readZigZag()));
+        }
     }
 
     void merge(Tallies other, int[] groupOf) {

@@ -5,6 +5,8 @@ import io.tidewater.dialect.plan.Aggregate;
 import io.tidewater.dialect.type.SqlType;
 import io.tidewater.executor.vector.Appender;
 import io.tidewater.executor.vector.Vector;
+import io.tidewater.table.codec.ByteInput;
+import io.tidewater.table.codec.ByteOutput;
 import java.util.List;
 
 /**
@@ -67,6 +69,12 @@ public abstract sealed class Totals permits Counts, NumberSums, FloatSums, Inter
      * @param groupOf for each of the other's groups, the one here. Groups without rows may be missing at the end.
      */
     public abstract void merge(Totals other, int[] groupOf);
+
+    /** Its first so many groups. */
+    public abstract void writeTo(ByteOutput out, int count);
+
+    /** Gives a state without rows the groups that were written. It must have room for them. */
+    public abstract void readFrom(ByteInput in);
 
     public abstract void appendResult(int group, Appender results);
 

@@ -2,7 +2,10 @@ package io.tidewater.executor.key;
 
 import io.tidewater.executor.vector.Arena;
 import io.tidewater.executor.vector.Representation;
+import io.tidewater.executor.vector.StateCodec;
 import io.tidewater.executor.vector.Vector;
+import io.tidewater.table.codec.ByteInput;
+import io.tidewater.table.codec.ByteOutput;
 import io.tidewater.table.vector.Bits;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -110,6 +113,35 @@ public final class DistinctValues {
         }
         rows += other.rows - pairs[0].length;
         add(pairs[0], pairs[1], pairs[0].length, groups);
+    }
+
+    public void writeTo(ByteOutput out) {
+        StateCodec.writeVector(out, values.values());
+        out.writeVarLong(rows);
+        out.writeBoolean(listed != null);
+        if (listed != null) {
+            for (int[] numbers : pairs()) {
+                StateCodec.writeInts(out, numbers, numbers.length);
+            }
+        } else {
+            out.write(shift);
+            StateCodec.writeLongs(out, bits, Math.min(bits.length, Math.ceilDiv(values.count() << shift, Long.SIZE)));
+        }
+    }
+
+    /** Makes a new one equal to the one that was written. */
+    public void readFrom(ByteInput in, int groups) {
+        Vector known = StateCodec.readVector(in);
+        values.add(known, new int[known.size()]);
+        rows = in.readVarLong();
+        if (in.readBoolean()) {
+            int[] numbers = StateCodec.readInts(in);
+            rows -= numbers.length;
+            add(numbers, StateCodec.readInts(in), numbers.length, groups);
+        } else {
+            shift = in.readByte();
+            bits = StateCodec.readLongs(in);
+        }
     }
 
     /** For each group, how many of them are not null. */

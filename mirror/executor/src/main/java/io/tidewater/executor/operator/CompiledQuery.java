@@ -1,6 +1,7 @@
 package io.tidewater.executor.operator;
 
 import com.google.common.base.Suppliers;
+import com.google.common.collect.Lists;
 import io.tidewater.base.Work;
 import io.tidewater.dialect.ScanPlan;
 import io.tidewater.dialect.Translation;
@@ -48,6 +49,7 @@ public final class CompiledQuery {
     private final Slot[] outputs;
     private final List<Operand> operands;
     private final int places;
+    private final List<Streams.Site> sites;
     private final Supplier<List<Streams.Candidate>> streamable;
 
     /** @param given stands in the query for the rows that each run is given, if it is given any */
@@ -61,7 +63,7 @@ public final class CompiledQuery {
         outputs = query.slots().toArray(Slot[]::new);
         operands = compiler.operands();
         places = compiler.places();
-        List<Streams.Site> sites = compiler.sites();
+        sites = compiler.sites();
         streamable = Suppliers.memoize(() -> Streams.candidates(query, scans, sites));
     }
 
@@ -118,12 +120,21 @@ public final class CompiledQuery {
      * count against {@code maxRows}.
      */
     public Result run(Evaluator evaluator, Streams streams, Helpers helpers, long maxRows, Runnable betweenSteps) {
-        var run = new QueryRun(evaluator, operands, streams.scans(), maxRows, betweenSteps, places);
-        streams.arrange(run, helpers);
-        return run(run, RowSet.ONE_ROW);
+        return share(evaluator, streams, helpers, maxRows, betweenSteps).result();
     }
 
-    private Result run(QueryRun run, RowSet given) {
+    /** The groupings and top-Ns that a {@link SharedRun} can stop at, or go on from. Each comes after those that it reads. */
+    public List<Plan> foldingSteps() {
+        return Lists.transform(sites, Streams.Site::step);
+    }
+
+    public SharedRun share(Evaluator evaluator, Streams streams, Helpers helpers, long maxRows, Runnable betweenSteps) {
+        var run = new QueryRun(evaluator, operands, streams.scans(), maxRows, betweenSteps, places);
+        streams.arrange(run, helpers);
+        return new SharedRun(this, sites, run);
+    }
+
+    Result run(QueryRun run, RowSet given) {
         RowSet rows = root.run(run, given, null);
         return new Result(rows.size(), Arrays.asList(rows.columns(outputs)), run.hasPartedTies());
     }

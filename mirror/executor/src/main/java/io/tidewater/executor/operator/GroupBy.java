@@ -15,9 +15,14 @@ import io.tidewater.executor.vector.Arena;
 import io.tidewater.executor.vector.Codes;
 import io.tidewater.executor.vector.EntryMap;
 import io.tidewater.executor.vector.LongValues;
+import io.tidewater.executor.vector.StateCodec;
 import io.tidewater.executor.vector.Vector;
+import io.tidewater.table.codec.ByteInput;
+import io.tidewater.table.codec.ByteOutput;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -88,7 +93,7 @@ final class GroupBy implements Operator, Folding {
 
     @Override
     public RowSet run(QueryRun run, RowSet outer, @Nullable Prefix prefix) {
-        StreamedScan streamed = run.streamed(this);
+        Folded streamed = run.streamed(this);
         if (streamed != null) {
             return streamed.rows(run);
         }
@@ -154,6 +159,31 @@ final class GroupBy implements Operator, Folding {
                 parts.get(i).merge(other.parts.get(i));
             }
             return this;
+        }
+
+        @Override
+        public void writeTo(ByteOutput out, Set<Slot> apart, QueryRun run) {
+            out.writeBoolean(hasRows);
+            for (int i = 0; hasRows && i < parts.size(); i++) {
+                OneSet part = parts.get(i);
+                StateCodec.writeVectors(out, part.groups.keys());
+                part.totals.writeTo(out, part.count(), apart);
+            }
+        }
+
+        @Override
+        public void mergeFrom(ByteInput in, QueryRun run) {
+            if (!in.readBoolean()) {
+                return;
+            }
+            hasRows = true;
+            for (OneSet part : parts) {
+                List<Vector> found = StateCodec.readVectors(in);
+                int[] numbers = found.isEmpty()
+                        ? new int[1]
+                        : Arrays.copyOf(part.groups.add(found), found.getFirst().size());
+                part.totals.mergeFrom(in, numbers, part.count());
+            }
         }
 
         @Override

@@ -435,8 +435,7 @@ final class PlanCompiler {
                 || !cut.distinctOn().isEmpty()
                 || cut.limit().isNull()
                 || !cut.limit().isKnownEarly()
-                || !cut.offset().isKnownEarly()
-                || select.from() instanceof Plan.Grouping) {
+                || !cut.offset().isKnownEarly()) {
             return rows;
         }
         List<Expr> keyValues = values.subList(values.size() - keys.size(), values.size());

@@ -48,7 +48,7 @@ final class QueryRun extends Evaluation {
     private final long maxRows;
     private final @Nullable Object[] kept;
     private final long maxBytes = Work.heldBytes() + MemoryAccount.STATEMENTS.limitBytes() / 4;
-    private final IdentityHashMap<Folding, StreamedScan> streamed = new IdentityHashMap<>(0);
+    private final IdentityHashMap<Folding, Folding.Folded> streamed = new IdentityHashMap<>(0);
     private Runnable betweenSteps;
     private @Nullable Blocks blocks;
     private long scanned;
@@ -74,12 +74,11 @@ final class QueryRun extends Evaluation {
         return operands.get(column);
     }
 
-    void stream(Folding step, StreamedScan how) {
+    void stream(Folding step, Folding.Folded how) {
         streamed.put(step, how);
     }
 
-    @Nullable
-    StreamedScan streamed(Folding step) {
+    Folding.@Nullable Folded streamed(Folding step) {
         return streamed.get(step);
     }
 

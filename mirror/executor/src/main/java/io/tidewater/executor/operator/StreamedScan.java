@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Free threads help. Each folds the blocks that it gets, and whoever ends merges its result with those that are ready. A helper
  * leaves once its thread is wanted, and the run's own thread takes over its cursor.
  */
-final class StreamedScan {
+final class StreamedScan implements Folding.Folded {
     private static final Duration CHECK_INTERVAL = Duration.ofMillis(50);
 
     /** More than a block is usually charged. */
@@ -48,14 +48,20 @@ final class StreamedScan {
     }
 
     /** Computed once, since the order of the rows can change with each time. */
-    RowSet rows(QueryRun run) {
+    @Override
+    public RowSet rows(QueryRun run) {
         if (rows == null) {
-            var sides = new HeldSides(run, scan.estimatedRows());
-            Partial all = Work.briefly(() -> fold(run, sides));
-            Work.charge(sides.bytes() + all.retainedBytes());
-            rows = all.rows(run);
+            rows = all(run).rows(run);
         }
         return rows;
+    }
+
+    @Override
+    public Partial all(QueryRun run) {
+        var sides = new HeldSides(run, scan.estimatedRows());
+        Partial all = Work.briefly(() -> fold(run, sides));
+        Work.charge(sides.bytes() + all.retainedBytes());
+        return all;
     }
 
     private Partial fold(QueryRun whole, HeldSides sides) {

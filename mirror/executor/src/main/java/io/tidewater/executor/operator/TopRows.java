@@ -7,10 +7,14 @@ import io.tidewater.executor.vector.Appender;
 import io.tidewater.executor.vector.Arena;
 import io.tidewater.executor.vector.LongValues;
 import io.tidewater.executor.vector.Selections;
+import io.tidewater.executor.vector.StateCodec;
 import io.tidewater.executor.vector.Vector;
+import io.tidewater.table.codec.ByteInput;
+import io.tidewater.table.codec.ByteOutput;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -35,7 +39,7 @@ record TopRows(
 
     @Override
     public RowSet run(QueryRun run, RowSet outer, @Nullable Prefix prefix) {
-        StreamedScan streamed = run.streamed(this);
+        Folding.Folded streamed = run.streamed(this);
         return streamed == null ? input.run(run, outer, prefix) : streamed.rows(run);
     }
 
@@ -143,6 +147,21 @@ record TopRows(
         public Partial merged(Partial other, QueryRun run) {
             append(other.rows(run));
             return this;
+        }
+
+        @Override
+        public void writeTo(ByteOutput out, Set<Slot> apart, QueryRun run) {
+            if (size > wanted) {
+                dropBeaten(run);
+            }
+            out.writeVarLong(size);
+            StateCodec.writeVectors(
+                    out, Arrays.stream(columns).map(Appender::vector).toList());
+        }
+
+        @Override
+        public void mergeFrom(ByteInput in, QueryRun run) {
+            append(RowSet.of(in.readVarInt(), slots, StateCodec.readVectors(in).toArray(Vector[]::new)));
         }
 
         @Override
