@@ -130,6 +130,7 @@ final class Preparation {
         List<TableParts> tables = Lists.transform(caches.inUse(live::has), live::parts);
         var warmer = new Warmer(caches, limit);
         tables.forEach(warmer::fetchDeletes);
+        prepareIndexes(live);
         warmer.fetchRecent(tables);
     }
 
@@ -160,11 +161,17 @@ final class Preparation {
         warmer.fetch(files(tables, added));
         decode(warmer, tables, added);
         tables.forEach(warmer::fetchDeletes);
+        prepareIndexes(after);
         // The first pass takes long enough for further batches to arrive.
         for (int pass = 0; pass < 2 && timeline.history().canAdopt(version); pass++) {
             History adopted = timeline.history().adopt(version);
             mask(warmer, adopted, adopted.servedBatch(), adopted.headBatch());
         }
+    }
+
+    private void prepareIndexes(MirrorSnapshot snapshot) {
+        caches.inUse(snapshot::has)
+                .forEach(id -> caches.indexedTables().of(snapshot, id).prepare());
     }
 
     private List<CachedFile> files(List<TableParts> tables, List<List<Part>> added) {

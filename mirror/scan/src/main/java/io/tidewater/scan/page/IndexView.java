@@ -2,7 +2,6 @@ package io.tidewater.scan.page;
 
 import static java.util.Objects.requireNonNull;
 
-import io.tidewater.scan.index.Coverage;
 import io.tidewater.scan.split.Part;
 import io.tidewater.scan.split.TableParts;
 import io.tidewater.scan.tail.TailWindow;
@@ -13,9 +12,7 @@ import io.tidewater.table.schema.TableSchema;
 import io.tidewater.table.state.IndexRun;
 import io.tidewater.table.state.TableIndex;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,7 +30,6 @@ public final class IndexView {
     private final List<Column> keyColumns;
     private final Column column;
     private final boolean isVouchedFor;
-    private final Map<Long, RunFiles> filesOfRuns = new ConcurrentHashMap<>();
 
     IndexView(TableParts parts, TableIndex index, @Nullable TailWindow window, TableCaches caches) {
         this.parts = parts;
@@ -124,12 +120,11 @@ public final class IndexView {
     }
 
     RunFiles filesOf(IndexRun run) {
-        Long id = run.fileIds().getFirst();
-        RunFiles known = filesOfRuns.get(id);
-        return known != null
-                ? known
-                : filesOfRuns.computeIfAbsent(
-                        id,
-                        _ -> new RunFiles(requireNonNull(coverage.filesByRun().get(id)), files));
+        return requireNonNull(coverage.filesByRun().get(run.id()));
+    }
+
+    /** Does early what the first queries of a version would for each file, as far as the deletes are at hand. */
+    void prepare() {
+        coverage.filesByRun().values().forEach(run -> run.prepare(files));
     }
 }

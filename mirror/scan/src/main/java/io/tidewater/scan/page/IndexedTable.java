@@ -1,7 +1,6 @@
 package io.tidewater.scan.page;
 
 import com.google.common.primitives.ImmutableIntArray;
-import io.tidewater.scan.index.Coverage;
 import io.tidewater.scan.split.TableParts;
 import io.tidewater.scan.view.TableCaches;
 import io.tidewater.scan.view.TablesAtBatch;
@@ -10,6 +9,7 @@ import io.tidewater.table.state.IndexDefinition;
 import io.tidewater.table.state.TableIndex;
 import io.tidewater.table.state.TableState;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** A table's indexes at one position. All statements at that position share it. */
@@ -51,6 +51,7 @@ public final class IndexedTable {
             IndexView known = withTail;
             if (known == null) {
                 TableState table = parts.version().orElseThrow();
+                caches.of(table.id()).readIndexIds().add(definition().id());
                 known = new IndexView(
                         parts,
                         index,
@@ -85,6 +86,14 @@ public final class IndexedTable {
                 .map(Index::new)
                 .filter(index -> index.coveredRows() > 0)
                 .toList();
+    }
+
+    /** Does early what the first queries of a version would, for the indexes that queries have read. It may wait for the store. */
+    public void prepare() {
+        Set<Long> read = caches.of(parts.table().schema().id()).readIndexIds();
+        indexes.stream()
+                .filter(index -> read.contains(index.definition().id()))
+                .forEach(index -> index.view().prepare());
     }
 
     public TableParts parts() {

@@ -7,29 +7,33 @@ import io.tidewater.table.vector.MaskSieve;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.jspecify.annotations.Nullable;
 
-/** The files that a run's entries name by their places, and their deletes, as one version has them. */
-final class RunFiles {
-    private record Deleted(Part.Target file, Mask stored, MaskSieve ofStored, Mask recent, MaskSieve ofRecent) {
-        boolean hidesAny(int first, int length) {
-            return (ofStored.mayHide(first, length) && stored.hidesAny(first, length))
-                    || (ofRecent.mayHide(first, length) && recent.hidesAny(first, length));
-        }
-    }
-
+/** The files that a run's entries name by their places, and their deletes, as one version has them. All its positions share this. */
+public final class RunFiles {
     /** Absent where the version lacks the file, or the tail stands in for it. */
     private final Part.@Nullable Target[] files;
 
-    /** Filled without a lock. They are immutable, so a thread that misses one only makes it again. */
-    private final @Nullable Deleted[] deletes;
+    /** Each is set before its sieve. */
+    private final Mask[] stored;
 
-    private final TableView view;
+    /** Of each file's stored and recent deletes together. Filled without a lock, since two threads make the same. */
+    private final AtomicReferenceArray<MaskSieve> sieves;
 
-    RunFiles(Part.@Nullable Target[] files, TableView view) {
+    RunFiles(Part.@Nullable Target[] files) {
         this.files = files;
-        this.view = view;
-        deletes = new Deleted[files.length];
+        stored = new Mask[files.length];
+        sieves = new AtomicReferenceArray<>(files.length);
+    }
+
+    void prepare(TableView view) {
+        for (int place = 0; place < files.length; place++) {
+            Part.Target file = files[place];
+            if (file != null && sieves.get(place) == null && view.hasDeletesAtHand(file)) {
+                var _ = load(view, place);
+            }
+        }
     }
 
     List<Part.Target> all() {
@@ -43,25 +47,33 @@ final class RunFiles {
      * @param places and {@code fileRows} have one value for each of the rows
      * @param noted is told of each stretch of a file that is there
      */
-    int retainLive(long[] places, long[] fileRows, int count, Buffers buffers, RowsByFile.@Nullable Stretches noted) {
-        int[] starts = buffers.places;
+    int retainLive(
+            TableView view,
+            long[] places,
+            long[] fileRows,
+            int count,
+            Buffers buffers,
+            RowsByFile.@Nullable Stretches noted) {
+        int[] starts = buffers.starts;
         int stretches = findStretches(places, fileRows, count, starts);
         int[] rows = buffers.rows;
         int kept = 0;
         for (int i = 0; i < stretches; i++) {
             int from = starts[i];
-            int length = (i + 1 < stretches ? starts[i + 1] : count) - from;
+            int length = starts[i + 1] - from;
             int place = (int) places[from];
-            if (files[place] == null) {
+            Part.Target file = files[place];
+            if (file == null) {
                 continue;
             }
-            Deleted deleted = deletes[place];
-            deleted = deleted != null ? deleted : load(place, places, from, count);
+            MaskSieve sieve = sieves.get(place);
+            sieve = sieve != null ? sieve : loadAmong(view, places, from, count);
             int first = (int) fileRows[from];
             if (noted != null) {
-                noted.add(deleted.file, first, length);
+                noted.add(file, first, length);
             }
-            boolean whole = !deleted.hidesAny(first, length);
+            boolean whole = !sieve.mayHide(first, length) || !hidesAny(file, place, first, length);
+
             if (length == 1) {
                 rows[kept] = rows[from];
                 kept += whole ? 1 : 0;
@@ -71,7 +83,7 @@ final class RunFiles {
             } else {
                 for (int row = 0; row < length; row++) {
                     rows[kept] = rows[from + row];
-                    kept += deleted.hidesAny(first + row, 1) ? 0 : 1;
+                    kept += hidesAny(file, place, first + row, 1) ? 0 : 1;
                 }
             }
         }
@@ -86,13 +98,18 @@ final class RunFiles {
             starts[stretches] = i;
             stretches += (int) ((differs | -differs) >>> 63);
         }
+        starts[stretches] = count;
         return stretches;
     }
 
+    private boolean hidesAny(Part.Target file, int place, int first, int length) {
+        return stored[place].hidesAny(first, length) || file.deletes().recent().hidesAny(first, length);
+    }
+
     /** If the file's deletes are cold, those of the block's other files are fetched beside them. */
-    private Deleted load(int place, long[] places, int from, int to) {
-        Part.Target file = Objects.requireNonNull(files[place]);
-        if (!view.hasDeletesAtHand(file)) {
+    private MaskSieve loadAmong(TableView view, long[] places, int from, int to) {
+        int place = (int) places[from];
+        if (!view.hasDeletesAtHand(Objects.requireNonNull(files[place]))) {
             Arrays.stream(places, from, to)
                     .distinct()
                     .filter(other -> other != place)
@@ -100,10 +117,15 @@ final class RunFiles {
                     .filter(Objects::nonNull)
                     .forEach(view::readDeletesAhead);
         }
-        Mask stored = view.storedDeletes(file);
-        Mask recent = file.deletes().recent();
-        var deleted = new Deleted(file, stored, stored.sieve(), recent, recent.sieve());
-        deletes[place] = deleted;
-        return deleted;
+        return load(view, place);
+    }
+
+    private MaskSieve load(TableView view, int place) {
+        Part.Target file = Objects.requireNonNull(files[place]);
+        Mask mask = view.storedDeletes(file);
+        MaskSieve sieve = mask.sieveWith(file.deletes().recent());
+        stored[place] = mask;
+        sieves.set(place, sieve);
+        return sieve;
     }
 }

@@ -170,7 +170,7 @@ final class Walk {
             long[] fileRows =
                     buffers.read(1, block, IndexPages.ROW, buffers.rows, rows).numbers();
             RunFiles files = search.view().filesOf(search.pages().run(page));
-            count = mask(files.retainLive(places, fileRows, rows, buffers, noted));
+            count = mask(files.retainLive(search.view().files(), places, fileRows, rows, buffers, noted));
             pass.noteMasked(rows - count);
         }
     }

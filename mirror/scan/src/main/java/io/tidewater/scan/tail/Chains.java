@@ -68,13 +68,8 @@ final class Chains {
         entries[at + PIECE] = (int) (piece - firstPiece);
         entries[at + ROWS] = firstRow << Short.SIZE | rows;
         lastPiece = piece;
-        note(hash);
-        HEAD.setRelease(heads, bucket, size);
-    }
-
-    /** Makes {@link #chanceOf} one for a hash that has no entry of its own. */
-    void note(long hash) {
         filter[(int) (hash >>> filterShift)] |= bits(hash);
+        HEAD.setRelease(heads, bucket, size);
     }
 
     /** One if it may have the hash, and otherwise zero. */

@@ -13,6 +13,8 @@ import org.jspecify.annotations.Nullable;
  * @param pieces has so many as {@code count}, in the order of the log
  * @param firstPiece the number by which the hash tables know the first of them
  * @param byKey each key of each segment of rewrites. Inserts replace no row.
+ * @param byFirstKeyColumn the same by the key's first column alone, with one entry for each stretch. Children's rewrites come many to a
+ *     parent, so these stay in the processor's caches.
  * @param byColumn for each searched column, the stretches of rows with one value, without those that their own piece hides
  */
 record Tail(
@@ -23,6 +25,7 @@ record Tail(
         int count,
         long firstPiece,
         Chains[] byKey,
+        Chains[] byFirstKeyColumn,
         List<Chains[]> byColumn) {
     /**
      * Its changes from a version's batch through a later one. Null if it lacks any, or cannot tell them from the others.

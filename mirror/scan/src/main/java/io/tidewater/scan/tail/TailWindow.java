@@ -24,6 +24,7 @@ public final class TailWindow {
                     0,
                     0,
                     new Chains[0],
+                    new Chains[0],
                     List.of()),
             0,
             0,
@@ -34,6 +35,7 @@ public final class TailWindow {
     private final int pending;
     private final int end;
     private final Chains[] rewrites;
+    private final Chains[] rewrittenFirstColumns;
 
     TailWindow(Tail tail, int from, int pending, int end) {
         this.tail = tail;
@@ -41,6 +43,7 @@ public final class TailWindow {
         this.pending = pending;
         this.end = end;
         rewrites = tail.meeting(tail.byKey(), from, end);
+        rewrittenFirstColumns = tail.meeting(tail.byFirstKeyColumn(), from, end);
     }
 
     /** It stands in for the files whose rows are all later than this. */
@@ -63,7 +66,7 @@ public final class TailWindow {
      */
     public int findRewritten(long[] codes, int count, int[] found) {
         Arrays.fill(found, 0, count, 0);
-        for (Chains table : rewrites) {
+        for (Chains table : rewrittenFirstColumns) {
             for (int i = 0; i < count; i++) {
                 found[i] |= table.chanceOf(Codes.hash(codes[i]));
             }

@@ -24,6 +24,9 @@ final class TailWriter {
     private final TailLayout layout;
     private final IntFunction<@Nullable StringTable> strings;
     private final HashIndex byKey = new HashIndex();
+    /** Empty if the key has one column. */
+    private final HashIndex byFirstKeyColumn = new HashIndex();
+
     private final List<HashIndex> byColumn;
     private Piece[] pieces = {};
     private int count;
@@ -71,12 +74,13 @@ final class TailWriter {
                 count - groupsOfNext,
                 firstPiece,
                 byKey.tables(),
+                (layout.keyColumnIds().size() == 1 ? byKey : byFirstKeyColumn).tables(),
                 byColumn.stream().map(HashIndex::tables).toList());
     }
 
     long retainedBytes() {
         return pieceBytes
-                + Stream.concat(Stream.of(byKey), byColumn.stream())
+                + Stream.concat(Stream.of(byKey, byFirstKeyColumn), byColumn.stream())
                         .mapToLong(HashIndex::retainedBytes)
                         .sum();
     }
@@ -118,6 +122,7 @@ final class TailWriter {
             groupsOfNext = Math.min(groupsOfNext, count);
             firstPiece += dropped;
             byKey.dropBefore(firstPiece);
+            byFirstKeyColumn.dropBefore(firstPiece);
             byColumn.forEach(index -> index.dropBefore(firstPiece));
         }
     }
@@ -163,14 +168,14 @@ final class TailWriter {
                 Bits.set(hidden, row);
                 continue;
             }
-            Chains table = byKey.open(piece);
-            table.add(Codes.hashOfKey(key, row), piece, row, 1);
-            if (key.length > 1) {
-                table.note(Codes.hash(Codes.of(key[0], row)));
-            }
+            byKey.open(piece).add(Codes.hashOfKey(key, row), piece, row, 1);
+
             if (operations != null && ChangeColumns.operation(operations, row) == Operation.DELETE) {
                 Bits.set(hidden, row);
             }
+        }
+        if (key.length > 1) {
+            addStretches(key[0], null, byFirstKeyColumn, piece);
         }
         return hidden;
     }

@@ -4,7 +4,7 @@ import com.google.common.collect.Collections2;
 import io.tidewater.base.Environment;
 import io.tidewater.scan.cache.CachedBytes;
 import io.tidewater.scan.cache.Storage;
-import io.tidewater.scan.index.Coverage;
+import io.tidewater.scan.page.Coverage;
 import io.tidewater.scan.split.Part;
 import io.tidewater.scan.split.PartTree;
 import io.tidewater.scan.split.TableAt;
@@ -30,6 +30,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
@@ -96,6 +97,7 @@ public final class TableCache {
     private record Covered(PartTree targets, Map<Long, IndexRun> runs, long position, Coverage coverage) {}
 
     private final Deque<Covered> coverages = new ArrayDeque<>();
+    private final Set<Long> readIndexIds = ConcurrentHashMap.newKeySet();
     private final Storage storage;
     private final CachedDeletes deletes;
     private final CachedPages pages;
@@ -150,6 +152,11 @@ public final class TableCache {
 
     CachedDeletes deletes() {
         return deletes;
+    }
+
+    /** The indexes that queries have read with the tail. */
+    public Set<Long> readIndexIds() {
+        return readIndexIds;
     }
 
     public void noteQuery() {

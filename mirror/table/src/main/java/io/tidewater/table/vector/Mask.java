@@ -68,6 +68,14 @@ public final class Mask {
         return known;
     }
 
+    /**
+     * A sieve for its rows and those of another mask. Where those are fewer, they are added to its own sieve, so they should be
+     * rows of the same file that will stay hidden.
+     */
+    public MaskSieve sieveWith(Mask more) {
+        return more.count >= count ? more.union(this).sieve() : sieve().including(more);
+    }
+
     public Mask union(Mask other) {
         if (other.isEmpty()) {
             return this;

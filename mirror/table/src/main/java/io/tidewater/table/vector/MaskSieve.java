@@ -11,10 +11,11 @@ public final class MaskSieve {
     /** It has this many bits for each stretch of hidden rows, or up to twice as many, unless one for each row is less. */
     private static final int BITS_PER_STRETCH = 16;
 
-    /** The last is empty, and stands for all rows beyond. */
+    /** The last stands for all rows beyond. Bits are only ever set, which does readers no harm. */
     private final long[] words;
 
     private final int shift;
+    private Mask included = Mask.NONE;
 
     MaskSieve(RoaringBitmap rows) {
         long stretches = 0;
@@ -29,6 +30,18 @@ public final class MaskSieve {
         words = bits;
     }
 
+    @SuppressWarnings("ReferenceEquality") // Versions share the masks that they leave alone.
+    synchronized MaskSieve including(Mask more) {
+        if (more != included) {
+            more.minus(included).forEach(row -> {
+                int word = row >>> shift >>> 6;
+                words[Math.min(word, words.length - 1)] |= word < words.length - 1 ? 1L << (row >>> shift) : -1;
+            });
+            included = more;
+        }
+        return this;
+    }
+
     /** False only if the mask hides none of so many rows from one on. */
     public boolean mayHide(int first, int length) {
         int from = first >>> shift;
@@ -37,6 +50,6 @@ public final class MaskSieve {
             return (words[Math.min(from >>> 6, words.length - 1)] & (-1L << from) & (-1L >>> ~to)) != 0;
         }
         int end = (int) Math.min(to + 1L, (long) Long.SIZE * words.length);
-        return Bits.nextSet(words, from, end) < end;
+        return Bits.nextSet(words, Math.min(from, end - 1), end) < end;
     }
 }

@@ -2,6 +2,9 @@ package io.tidewater.table.vector;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -31,5 +34,30 @@ class MaskSieveTest {
             }
         }
         assertThat(wronglyPassed).isLessThan(ROWS / 8);
+    }
+
+    @ParameterizedTest(name = "{0} stored stretches below row {1}")
+    @CsvSource({"0, 1", "3, 300000", "3000, 300000", "3000, 20000"})
+    void passesRowsThatAreAddedInAnyOrderOfVersions(int stretches, int end) {
+        var random = new Random(stretches + end);
+        Mask stored = Mask.of(random.ints(stretches, 0, end).toArray());
+        List<Mask> versions = new ArrayList<>(List.of(Mask.NONE));
+        for (int i = 0; i < 20; i++) {
+            versions.add(
+                    versions.getLast().union(Mask.of(random.ints(10, 0, ROWS).toArray())));
+        }
+        Collections.shuffle(versions, random);
+
+        List<MaskSieve> sieves = versions.stream().map(stored::sieveWith).toList();
+
+        for (int i = 0; i < versions.size(); i++) {
+            MaskSieve sieve = sieves.get(i);
+            stored.union(versions.get(i)).forEach(row -> {
+                int before = Math.min(row, random.nextInt(2000));
+                assertThat(sieve.mayHide(row, 1)).isTrue();
+                assertThat(sieve.mayHide(row - before, before + 1 + random.nextInt(2000)))
+                        .isTrue();
+            });
+        }
     }
 }

@@ -1,4 +1,4 @@
-package io.tidewater.scan.index;
+package io.tidewater.scan.page;
 
 import io.tidewater.scan.split.Part;
 import io.tidewater.scan.split.PartTree;
@@ -16,12 +16,12 @@ import org.jspecify.annotations.Nullable;
  *
  * @param runs those that cover any of the files
  * @param covered by file id
- * @param filesByRun for each run by its id, those of its files that are covered, at their places
+ * @param filesByRun for each run by its id, those of its files that are covered
  */
 public record Coverage(
         List<IndexRun> runs,
         Map<Long, Part.Target> covered,
-        Map<Long, Part.@Nullable Target[]> filesByRun,
+        Map<Long, RunFiles> filesByRun,
         long coveredRows,
         PartTree uncovered) {
     /** Leaves out the files that hold only changes from after the position. */
@@ -35,7 +35,7 @@ public record Coverage(
         }
         List<IndexRun> used = new ArrayList<>();
         Map<Long, Part.Target> covered = new HashMap<>();
-        Map<Long, Part.@Nullable Target[]> filesByRun = new HashMap<>();
+        Map<Long, RunFiles> filesByRun = new HashMap<>();
         long coveredRows = 0;
         for (IndexRun run : runs.values()) {
             int before = covered.size();
@@ -52,7 +52,7 @@ public record Coverage(
             }
             if (covered.size() > before) {
                 used.add(run);
-                filesByRun.put(run.id(), ofRun);
+                filesByRun.put(run.id(), new RunFiles(ofRun));
             }
         }
         return new Coverage(used, covered, filesByRun, coveredRows, targets.next(List.copyOf(left.values())));
