@@ -151,12 +151,6 @@ public final class Settings {
             "always",
             "never");
 
-    public static final Setting<OptionalLong> QUERY_ANALYSIS_NODES = add(
-            "query.analysis_nodes",
-            "auto",
-            "Query nodes, the file's last, that [give up their tenants](tenant-owners.md#nodes-for-analyses) while large queries go on beside dashboards. `auto` is a quarter of six or more.",
-            text -> text.equals("auto") ? OptionalLong.empty() : OptionalLong.of(Units.count(text)));
-
     /**
      * {@code bytes} keeps the names of text columns in Iceberg. Off because engines then sort them, and answer {@code <} and
      * {@code max}, otherwise than the source. Set it where jobs only match, group and join text. See journal/iceberg-types.md.

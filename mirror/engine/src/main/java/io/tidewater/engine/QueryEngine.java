@@ -7,7 +7,6 @@ import io.tidewater.base.Metrics;
 import io.tidewater.base.Work;
 import io.tidewater.dialect.plan.Slot;
 import io.tidewater.engine.admission.Admission;
-import io.tidewater.engine.admission.HeavyPace;
 import io.tidewater.engine.admission.MemoryGuard;
 import io.tidewater.engine.admission.RunningQuery;
 import io.tidewater.engine.admission.RunningQuery.Stage;
@@ -81,7 +80,6 @@ public final class QueryEngine implements AutoCloseable {
     private final Admission admission;
     private final UnsentResults unsent;
     private final ResultCache results;
-    private final HeavyPace pace;
     private final LongAdder heavyRuns = new LongAdder();
     private final LongAdder quickRunsInWorker = new LongAdder();
 
@@ -90,7 +88,6 @@ public final class QueryEngine implements AutoCloseable {
         quick = Lane.quick(limits.quickBytes());
         caps = new StringCaps(limits.stringBytes(), quick);
 
-        pace = new HeavyPace(limits.heavyThreads(), System::nanoTime);
         unsent = new UnsentResults(limits.unsentBytes());
         admission = new Admission(limits, new MemoryGuard(limits.nodeBytes(), false));
         workers = new Workers(limits, admission::contestedTurns, metrics);
@@ -99,7 +96,6 @@ public final class QueryEngine implements AutoCloseable {
         metrics.watch("queries_queued", admission::queued);
         metrics.watch("queries_refused_total", admission::refused);
         metrics.watch("heavy_queries_total", heavyRuns::sum);
-        metrics.watch("heavy_scan_halvings", pace::halvingsNow);
         metrics.watch(
                 "engine_memory_bytes",
                 () -> quick.usedBytes() + MemoryAccount.STRINGS.usedBytes() + workers.usedBytes());
@@ -120,11 +116,6 @@ public final class QueryEngine implements AutoCloseable {
     /** How many queries wait for a place. */
     public int queued() {
         return admission.queued();
-    }
-
-    /** Those of them that are not heavy. Heavy ones wait for their few places even on an idle node. */
-    public int queuedLight() {
-        return admission.queuedLight();
     }
 
     /** Starts the worker ahead of the first query that needs it. */
@@ -184,42 +175,26 @@ public final class QueryEngine implements AutoCloseable {
         };
     }
 
-    /** Reads a few rows by their keys, in places that no other query takes. */
+    /** Reads a few rows by their keys. */
     public <T> T lookUp(RunningQuery query, Supplier<T> task) {
         return admission.turn(Stage.LOOKUP, query, task);
     }
 
     /** Runs a query on this thread. The task must {@link RunningQuery#giveWay} often. Null if it gave that, or ran out of time. */
     public <T> @Nullable T inJava(RunningQuery query, Supplier<@Nullable T> task) {
-        long arrival = System.nanoTime();
-        T answer = admission.<T>inJava(query, () -> {
-            pace.noteWait(System.nanoTime() - arrival);
-            return task.get();
-        });
-        if (query.hasProvedSmall()) {
-            pace.noteSmallAnswer();
-        }
-        return answer;
+        return admission.<T>inJava(query, task);
     }
 
     /** The same for long work, which waits for a place in the heavy lane and has a share of its threads. */
-    public @Nullable HeldRows inJavaAsHeavy(RunningQuery query, Supplier<@Nullable HeldRows> task) {
+    public <T> @Nullable T inJavaAsHeavy(RunningQuery query, Supplier<@Nullable T> task) {
         heavyRuns.increment();
         query.noteSlow();
-        query.usePace(pace);
-        var ended = new AtomicBoolean();
-        Supplier<@Nullable Outcome> run = () -> {
-            HeldRows rows = admission.<@Nullable HeldRows>sharingHeavyThreads(query, pace, task);
-            ended.set(true);
-            return rows;
-        };
-        Outcome first = admission.trial(Stage.HEAVY, query, run);
-        return (HeldRows) (ended.get() ? first : admission.<@Nullable Outcome>turn(Stage.LONG, query, run));
+        return admission.<T>inJavaAsHeavy(query, task);
     }
 
     /** Whether it answers so many small queries that large work must leave them room. */
     public boolean servesDashboards() {
-        return pace.servesDashboards();
+        return admission.servesDashboards();
     }
 
     public boolean isHeavyLaneIdle() {
@@ -265,7 +240,6 @@ public final class QueryEngine implements AutoCloseable {
     private Outcome inHeavyLane(Job.Call call, Supplier<List<Scan>> scans, RunningQuery query, boolean isLong) {
         heavyRuns.increment();
         query.noteSlow();
-        query.usePace(pace);
         Supplier<Outcome> inHeavyLane =
                 () -> Objects.requireNonNull(workers.run(Order.RUN_HEAVY, call, scans.get(), query));
         for (int restarts = 0; ; restarts++) {
@@ -281,7 +255,7 @@ public final class QueryEngine implements AutoCloseable {
     }
 
     private Placement place(Job.Call call, List<Scan> scans, RunningQuery query) {
-        long rows = scans.stream().mapToLong(Scan::estimatedRows).sum();
+        long rows = rowsOf(scans);
         // Few queries are in the heavy lane at once, which bounds what sweeps ask of the store and the heap.
         if (rows > QUICK_INPUT_ROWS
                 || scans.stream().anyMatch(Scan::sweeps)
@@ -303,11 +277,16 @@ public final class QueryEngine implements AutoCloseable {
 
     /** Null if it is for the heavy lane. */
     private @Nullable Outcome tryQuickly(Job.Call call, List<Scan> scans, RunningQuery query) {
-        return switch (place(call, scans, query)) {
-            case NODE -> inNode(call, scans, query);
-            case WORKER -> inWorker(call, scans, query);
-            case HEAVY -> null;
-        };
+        Placement placement = place(call, scans, query);
+        if (placement == Placement.HEAVY) {
+            return null;
+        }
+        admission.enterQuickLane(query, rowsOf(scans));
+        return placement == Placement.NODE ? inNode(call, scans, query) : inWorker(call, scans, query);
+    }
+
+    private static long rowsOf(List<Scan> scans) {
+        return scans.stream().mapToLong(Scan::estimatedRows).sum();
     }
 
     private @Nullable Outcome inNode(Job.Call call, List<Scan> scans, RunningQuery query) {
@@ -315,7 +294,7 @@ public final class QueryEngine implements AutoCloseable {
         try {
             return ScopedValue.where(StringCap.CURRENT, cap)
                     .<@Nullable Outcome, RuntimeException>call(() -> LaneRun.whole(
-                            quick, call, scans.stream().map(ScanSource::new).toList(), query));
+                            quick, call, scans.stream().map(scan -> new ScanSource(scan, query)).toList(), query));
         } catch (RuntimeException e) {
             if (!cap.isExceeded()) {
                 throw e;
@@ -327,7 +306,7 @@ public final class QueryEngine implements AutoCloseable {
 
     private @Nullable Outcome inWorker(Job.Call call, List<Scan> scans, RunningQuery query) {
         quickRunsInWorker.increment();
-        return workers.run(Order.RUN_QUICK, call, scans, query);
+        return RunningQuery.<@Nullable Outcome>offCore(() -> workers.run(Order.RUN_QUICK, call, scans, query));
     }
 
     /** A large result holds a connection throughout, but a turn only while it computes. */

@@ -15,7 +15,6 @@ import io.tidewater.base.Settings;
 import io.tidewater.base.Threads;
 import io.tidewater.base.Tls;
 import io.tidewater.base.peer.PeerAddress;
-import io.tidewater.base.peer.Standing.Duty;
 import io.tidewater.engine.EngineLimits;
 import io.tidewater.engine.QueryEngine;
 import io.tidewater.follow.MirrorFollower;
@@ -85,7 +84,7 @@ public final class QueryNode implements Node {
         engine = new QueryEngine(EngineLimits.of(context), context.metrics());
         engine.startWorker();
         int scanRequests = Math.toIntExact(context.get(Settings.QUERY_SCAN_REQUESTS));
-        mirror.limitFetchingAhead(() -> carriesDashboards() ? scanRequests : Integer.MAX_VALUE);
+        mirror.limitFetchingAhead(() -> engine.servesDashboards() ? scanRequests : Integer.MAX_VALUE);
         engine.refuseOverload(context.get(Settings.QUERY_OVERLOAD_WAIT));
         shapes = new MaintainedQueries(mirror, store, context.environment(), Policy.of(context));
         shapes.register(context.metrics());
@@ -110,12 +109,7 @@ public final class QueryNode implements Node {
                 backend);
         backend.activity().answerPeers(peerPort);
         CancelRelay.receive(peerPort, server);
-        backend.ownTenants()
-                .start(
-                        () -> mirror.report().serving(),
-                        new OwnTenants.Load(
-                                engine::servesDashboards,
-                                () -> (engine.isHeavyLaneIdle() ? 0 : 1) + shapes.upkeepCores()));
+        backend.ownTenants().start(() -> mirror.report().serving());
         warmUp = new WarmUp(
                 context,
                 backend,
@@ -161,12 +155,6 @@ public final class QueryNode implements Node {
     @Override
     public boolean isDraining() {
         return shedding.isOn();
-    }
-
-    /** A node for analyses still passes its own clients' small queries on. */
-    private boolean carriesDashboards() {
-        return engine.servesDashboards()
-                || peers.connected().stream().anyMatch(peer -> peer.standing().duty() == Duty.DASHBOARDS);
     }
 
     private NodeReport ownReport() {

@@ -8,6 +8,11 @@ public interface Cancellation {
     /** Throws if the work should stop. The exception reaches the caller unchanged. */
     void check();
 
+    /** Like {@link #check}, but it also waits while cheaper work needs the core. The thread must hold no lock, and load nothing for others. */
+    default void giveWay() {
+        check();
+    }
+
     /** Runs a wait for the store, during which the work needs no processor. */
     default void waitFor(Runnable wait) {
         wait.run();
@@ -29,6 +34,12 @@ public interface Cancellation {
             public void check() {
                 first.check();
                 other.check();
+            }
+
+            @Override
+            public void giveWay() {
+                first.giveWay();
+                other.giveWay();
             }
 
             @Override

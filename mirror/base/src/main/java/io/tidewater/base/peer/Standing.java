@@ -9,19 +9,10 @@ import static com.google.common.base.Preconditions.checkArgument;
  * @param share how many of its tenants it has taken over, out of {@link #WHOLE_SHARE}
  * @param waiting how many queries wait for a place there
  */
-public record Standing(boolean serving, int share, int waiting, Duty duty) {
-    /** Which work it takes besides that of its own clients. */
-    public enum Duty {
-        ANY,
-        /** Only tenants' queries, since it has many and another node is set aside for the rest. */
-        DASHBOARDS,
-        /** No tenant's, but what reads many tenants' rows. */
-        ANALYSES
-    }
-
+public record Standing(boolean serving, int share, int waiting) {
     public static final int WHOLE_SHARE = 1024;
-    public static final Standing ABSENT = new Standing(false, 0, 0, Duty.ANY);
-    public static final Standing WHOLE = new Standing(true, WHOLE_SHARE, 0, Duty.ANY);
+    public static final Standing ABSENT = new Standing(false, 0, 0);
+    public static final Standing WHOLE = new Standing(true, WHOLE_SHARE, 0);
 
     public Standing {
         checkArgument(share >= 0 && share <= WHOLE_SHARE, "A share of %s", share);

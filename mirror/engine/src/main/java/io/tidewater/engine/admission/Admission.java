@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
@@ -25,32 +26,32 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Decides how many queries work at each stage, and watches them from threads of its own. */
+/** Gives queries their cores and their places in DuckDB's lanes, and watches them from threads of its own. */
 public final class Admission implements AutoCloseable {
     private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
     private static final int WATCH_MILLIS = 10;
     private static final int MEMORY_WATCH_MILLIS = 50;
-    private static final int OVERLOAD_WATCH_MILLIS = 50;
     private static final int CORES = Runtime.getRuntime().availableProcessors();
 
-    /** Each holds a connection of the quick lane, and its memory. */
+    /** Those that leave their place in the quick lane while they wait for the store. Each keeps a connection, and its memory. */
     private static final int MAX_FETCHING = 48;
+
+    private static final long HEAVY_NANOS = Duration.ofMillis(100).toNanos();
+
+    final Scheduler scheduler = new Scheduler(CORES);
+    final Overload overload = new Overload(CORES);
+    final Semaphore fetching = new Semaphore(MAX_FETCHING);
 
     private final EngineLimits limits;
     private final Contention contention;
     private final IntSupplier freeThreads = this::freeThreads;
-    private final Gate lookupGate;
-    private final Gate largeGate = new Gate(Math.max(1, CORES - Math.ceilDiv(CORES, 8)));
     private final Gate quickGate;
-    private final Gate waitingRoom = new Gate(MAX_FETCHING);
-    private final Gate lookupWaitingRoom = new Gate(4 * MAX_FETCHING);
+    private final Gate largeQuickGate;
     private final Gate heavyGate;
     private final Gate longGate;
     private final Gate streamGate;
     private final Gate longSpreadGate;
-    private final PoolOverload pools = new PoolOverload();
     private final AtomicInteger heavyInJava = new AtomicInteger();
-    private final LongAdder refused = new LongAdder();
     private final Set<RunningQuery> working = ConcurrentHashMap.newKeySet();
     private final ScheduledExecutorService watchdog = Threads.scheduler("query-watchdog", 2);
 
@@ -58,50 +59,44 @@ public final class Admission implements AutoCloseable {
     public Admission(EngineLimits limits, MemoryGuard memory) {
         this.limits = limits;
         contention = new Contention(limits.heavyThreads() + limits.spareThreads(), System::nanoTime);
-        // A place is held while its next thread wakes, which can take longer than the work.
-        lookupGate = new Gate(limits.quickQueries());
         quickGate = new Gate(limits.quickQueries());
+        largeQuickGate = new Gate(Math.max(1, limits.quickQueries() / 2));
         heavyGate = new Gate(limits.heavyQueries());
         longGate = new Gate(limits.heavyQueries());
         streamGate = new Gate(2 * limits.heavyQueries());
         longSpreadGate = new Gate(limits.heavyQueries());
         watchdog.scheduleWithFixedDelay(
                 () -> working.forEach(RunningQuery::enforce), 0, WATCH_MILLIS, TimeUnit.MILLISECONDS);
+        watchdog.scheduleWithFixedDelay(scheduler::tick, 0, WATCH_MILLIS, TimeUnit.MILLISECONDS);
         watchdog.scheduleWithFixedDelay(() -> memory.watch(working), 0, MEMORY_WATCH_MILLIS, TimeUnit.MILLISECONDS);
     }
 
     /** @param processorNanos the time that the node has computed for, which may fall when its worker is replaced */
     @SuppressWarnings("FutureReturnValueIgnored") // It runs until the engine closes.
     public void refuseOverload(Duration longestWait, LongSupplier processorNanos) {
-        List<Overload> watches = Stream.of(largeGate, quickGate, lookupGate)
-                .map(gate -> new Overload(gate, longestWait, CORES))
-                .toList();
         var last = new AtomicLong(processorNanos.getAsLong());
         watchdog.scheduleWithFixedDelay(
                 () -> {
                     long now = processorNanos.getAsLong();
-                    long passed = Math.max(0, now - last.getAndSet(now)) / CORES;
-                    watches.forEach(watch -> refused.add(watch.advance(passed)));
-                    pools.advance(passed, longestWait);
+                    overload.advance(Math.max(0, now - last.getAndSet(now)) / CORES, longestWait);
                 },
                 0,
-                OVERLOAD_WATCH_MILLIS,
+                2 * WATCH_MILLIS,
                 TimeUnit.MILLISECONDS);
-        watchdog.scheduleWithFixedDelay(pools::refuseExcess, 0, WATCH_MILLIS, TimeUnit.MILLISECONDS);
     }
 
     public long refused() {
-        return refused.sum() + pools.refused();
+        return overload.refused();
     }
 
-    /** A turn that starts among the lookups, and {@linkplain RunningQuery#giveWay gives way}. Null if the task gave that, or ran out of time. */
+    /** A turn on a core, for a task that {@linkplain RunningQuery#giveWay gives way}. Null if the task gave that, or ran out of time. */
     public <T> @Nullable T inJava(RunningQuery query, Supplier<@Nullable T> task) {
         try {
             return this.<@Nullable T>turn(Stage.LOOKUP, query, () -> {
-                query.beginTurns(new Turns(largeGate, limits.quickTime()));
+                query.limitRun(new JavaLimit(limits.quickTime()));
                 T answer = task.get();
-                if (answer != null) {
-                    query.noteAnswer();
+                if (answer != null && query.noteAnswer()) {
+                    contention.noteSmallAnswer();
                 }
                 return answer;
             });
@@ -110,9 +105,25 @@ public final class Admission implements AutoCloseable {
         }
     }
 
-    /** Waits for a place, does the task under the watchdog, and turns its errors into PostgreSQL's. */
+    /** Within a quick turn, once the query knows its rows. Large ones may stand still for long, so they have places of their own. */
+    public void enterQuickLane(RunningQuery query, long rows) {
+        query.expectRows(rows);
+        query.enterQuickLane(Effort.nanosFor(rows) < Seat.SMALL_NANOS ? quickGate : largeQuickGate);
+    }
+
+    /** Waits for a core or a place in the heavy lane, does the task under the watchdog, and turns its errors into PostgreSQL's. */
     public <T extends @Nullable Object> T turn(Stage stage, RunningQuery query, Supplier<T> task) {
-        query.enter(gate(stage), stage, stage == Stage.LOOKUP ? lookupWaitingRoom : waitingRoom, pools);
+        query.join(this);
+        if (!stage.isInHeavyLane()) {
+            return query.onCore(() -> watched(stage, query, task));
+        }
+        query.enterHeavyLane(gate(stage), stage, HEAVY_NANOS);
+        return watched(stage, query, task);
+    }
+
+    private <T extends @Nullable Object> T watched(Stage stage, RunningQuery query, Supplier<T> task) {
+        query.begin(stage);
+        overload.noteAdmitted();
         working.add(query);
         if (working.size() > 1) {
             contention.noteMeeting(stage);
@@ -148,13 +159,25 @@ public final class Admission implements AutoCloseable {
         }
     }
 
+    /** Long work in Java, which holds much memory. It starts again if it proves long, and the long ones leave it no place. */
+    public <T> @Nullable T inJavaAsHeavy(RunningQuery query, Supplier<@Nullable T> task) {
+        try {
+            return this.<@Nullable T>turn(Stage.HEAVY, query, () -> {
+                query.beginTrial(heavyTrial());
+                return this.<@Nullable T>sharingHeavyThreads(query, task);
+            });
+        } catch (RunningQuery.TrialOver _) {
+            return this.<@Nullable T>turn(Stage.LONG, query, () -> this.<@Nullable T>sharingHeavyThreads(query, task));
+        }
+    }
+
     /** Does a task in Java, within a turn in the heavy lane. It may use the spare threads too, unless the node serves dashboards. */
-    public <T extends @Nullable Object> T sharingHeavyThreads(RunningQuery query, HeavyPace pace, Supplier<T> task) {
+    private <T extends @Nullable Object> T sharingHeavyThreads(RunningQuery query, Supplier<T> task) {
         heavyInJava.incrementAndGet();
-        query.useThreads(() -> (limits.heavyThreads() + (pace.servesDashboards() ? 0 : limits.spareThreads()))
+        query.useThreads(() -> (limits.heavyThreads() + (servesDashboards() ? 0 : limits.spareThreads()))
                 / Math.max(1, heavyInJava.get()));
         try {
-            return task.get();
+            return query.onCore(task);
         } finally {
             heavyInJava.decrementAndGet();
         }
@@ -167,6 +190,10 @@ public final class Admission implements AutoCloseable {
 
     private int freeThreads() {
         return contention.freeThreads(working.size());
+    }
+
+    public boolean servesDashboards() {
+        return contention.servesDashboards();
     }
 
     public long contestedTurns() {
@@ -182,11 +209,10 @@ public final class Admission implements AutoCloseable {
     }
 
     public int queued() {
-        return queuedLight() + heavyGate.queueLength() + longGate.queueLength();
-    }
-
-    public int queuedLight() {
-        return lookupGate.queueLength() + largeGate.queueLength() + quickGate.queueLength();
+        return scheduler.waiting()
+                + Stream.of(quickGate, largeQuickGate, heavyGate, longGate)
+                        .mapToInt(Gate::queueLength)
+                        .sum();
     }
 
     @Override
@@ -197,13 +223,11 @@ public final class Admission implements AutoCloseable {
 
     private Gate gate(Stage stage) {
         return switch (stage) {
-            case LOOKUP -> lookupGate;
-            case QUICK -> quickGate;
             case HEAVY -> heavyGate;
             case LONG -> longGate;
             case STREAMING -> streamGate;
-            case READING, FORWARDED, QUEUED, FETCHING, SPREAD ->
-                throw new IllegalArgumentException("No work is done while " + stage);
+            case READING, FORWARDED, QUEUED, LOOKUP, QUICK, FETCHING, SPREAD ->
+                throw new IllegalArgumentException("Not in the heavy lane: " + stage);
         };
     }
 

@@ -21,49 +21,31 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Shares some places between users, and each user's between its tenants. A free place goes to the waiting user who holds the
- * fewest, there to the tenant who does, then to the lowest rank, and then by order of arrival. One tenant may hold them all, but cannot be made to give
- * any back. So there are as many guest places again, one for each user who has no other. Tenants who have none may take half.
+ * Bounds how many queries hold a lane's memory, and shares those places between users, and each user's between its tenants. A free place
+ * goes to the waiting user who holds the fewest, there to the tenant who does, then to the lowest rank, and then by order of arrival. One
+ * tenant may hold them all, but cannot be made to give any back. So there are as many guest places again, one for each user who has no
+ * other. Tenants who have none may take half.
  *
  * <p>Unlike with a semaphore's timed waits, a thread keeps its place in the queue while it checks for cancellation.
  */
 final class Gate {
-    /** Thousands may wait, and each check is a wake-up. */
-    private static final long CHECK_NANOS_PER_WAITER = 1_000_000;
-
     private static final long SHORTEST_CHECK_NANOS = 100_000_000;
-    private static final long LONGEST_CHECK_NANOS = 2_000_000_000;
+    private static final long LONGEST_CHECK_NANOS = 1_000_000_000;
 
     private static final Comparator<Waiter> ORDER =
             Comparator.<Waiter>comparingInt(waiter -> waiter.rank).thenComparingLong(waiter -> waiter.ticket);
-
-    private enum State {
-        ARRIVING,
-        WAITING,
-        ADMITTED,
-        REFUSED;
-
-        boolean isFinal() {
-            return this == ADMITTED || this == REFUSED;
-        }
-    }
 
     private static final class Waiter {
         final Thread thread = Thread.currentThread();
         final Tenant tenant;
         final int rank;
         final long ticket;
-        /** The time on the gate's clock from which its wait counts. */
-        final long sinceNanos;
+        volatile boolean isAdmitted;
 
-        volatile State state = State.ARRIVING;
-        volatile long checkNanos = SHORTEST_CHECK_NANOS;
-
-        Waiter(Tenant tenant, int rank, long ticket, long sinceNanos) {
+        Waiter(Tenant tenant, int rank, long ticket) {
             this.tenant = tenant;
             this.rank = rank;
             this.ticket = ticket;
-            this.sinceNanos = sinceNanos;
         }
     }
 
@@ -99,9 +81,6 @@ final class Gate {
     private final int places;
     private final int withTenants;
     private final int withUsers;
-    private final Queue<Waiter> arrivals = new ConcurrentLinkedQueue<>();
-    private final AtomicBoolean receiving = new AtomicBoolean();
-    private final AtomicLong tickets = new AtomicLong();
 
     /** Of the users who hold a place or wait for one. */
     private final Map<String, Share> shares = new HashMap<>();
@@ -111,7 +90,7 @@ final class Gate {
 
     private int held;
     private int waiting;
-    private volatile long clockNanos;
+    private long tickets;
 
     Gate(int places) {
         this(places, places + places / 2, 2 * places);
@@ -125,113 +104,37 @@ final class Gate {
     }
 
     void enter(Tenant tenant, Cancellation cancellation) {
-        enter(tenant, 0, 0, cancellation);
+        enter(tenant, 0, cancellation);
     }
 
-    /**
-     * @param graceNanos how much longer than others it may wait before it is {@linkplain #refuseAfter refused}
-     * @throws io.tidewater.pgsql.PgException 53000 if it is
-     */
-    void enter(Tenant tenant, int rank, long graceNanos, Cancellation cancellation) {
-        var waiter = new Waiter(tenant, rank, tickets.incrementAndGet(), clockNanos + graceNanos);
-        arrivals.add(waiter);
-        // One thread takes the lock for all who arrive. A crowd at the lock would hold up those who leave, in no fair
-        // order.
-        while (!arrivals.isEmpty() && receiving.compareAndSet(false, true)) {
-            List<Waiter> admitted;
-            try {
-                admitted = receive();
-            } finally {
-                receiving.set(false);
-            }
-            wake(admitted);
-        }
-        await(waiter, cancellation);
-    }
-
-    private synchronized List<Waiter> receive() {
-        List<Waiter> admitted = new ArrayList<>();
-        for (Waiter waiter; (waiter = arrivals.poll()) != null; ) {
-            if (enterIfFree(waiter.tenant)) {
-                waiter.state = State.ADMITTED;
-                admitted.add(waiter);
-            } else {
-                queue(waiter);
-            }
-        }
-        return admitted;
-    }
-
-    /** Offers the caller's place to those who wait, and queues ahead of its own rank. If it throws, the caller has no place. */
-    void giveWay(Tenant tenant, int rank, long graceNanos, Cancellation cancellation) {
+    void enter(Tenant tenant, int rank, Cancellation cancellation) {
         Waiter waiter;
-        List<Waiter> admitted;
         synchronized (this) {
-            if (waiting == 0 && held <= places) {
+            if (enterIfFree(tenant)) {
                 return;
             }
-            waiter = new Waiter(tenant, rank, Long.MIN_VALUE + tickets.incrementAndGet(), clockNanos + graceNanos);
-            queue(waiter);
-            admitted = release(tenant);
+            waiter = new Waiter(tenant, rank, tickets++);
+            part(tenant).waiting.add(waiter);
+            share(tenant).turns.add(part(tenant));
+            turns.add(share(tenant));
+            waiting++;
         }
-        wake(admitted);
-        await(waiter, cancellation);
-    }
-
-    private void queue(Waiter waiter) {
-        Tenant tenant = waiter.tenant;
-        waiter.state = State.WAITING;
-        part(tenant).waiting.add(waiter);
-        share(tenant).turns.add(part(tenant));
-        turns.add(share(tenant));
-        waiting++;
-        waiter.checkNanos = Math.clamp(waiting * CHECK_NANOS_PER_WAITER, SHORTEST_CHECK_NANOS, LONGEST_CHECK_NANOS);
-    }
-
-    private void await(Waiter waiter, Cancellation cancellation) {
+        long start = System.nanoTime();
         try {
-            while (!waiter.state.isFinal()) {
+            while (!waiter.isAdmitted) {
                 cancellation.check();
-                LockSupport.parkNanos(waiter.checkNanos);
+                park(start);
             }
         } catch (RuntimeException e) {
             giveUp(waiter);
             throw e;
         }
-        if (waiter.state == State.REFUSED) {
-            throw Failures.overloaded();
-        }
     }
 
-    /** Moves the clock by which waits are measured, and returns the longest. */
-    synchronized long advance(long nanos) {
-        clockNanos += nanos;
-        return waiters()
-                .mapToLong(waiter -> clockNanos - waiter.sinceNanos)
-                .max()
-                .orElse(0);
-    }
-
-    /** Fails up to so many of those who have waited for longer, the longest first. Returns how many they are. */
-    int refuseAfter(long nanos, long most) {
-        List<Waiter> refused;
-        synchronized (this) {
-            refused = waiters()
-                    .filter(waiter -> clockNanos - waiter.sinceNanos > nanos)
-                    .sorted(Comparator.comparingLong(waiter -> waiter.sinceNanos))
-                    .limit(most)
-                    .toList();
-            for (Waiter waiter : refused) {
-                remove(waiter);
-                waiter.state = State.REFUSED;
-            }
-        }
-        wake(refused);
-        return refused.size();
-    }
-
-    private Stream<Waiter> waiters() {
-        return turns.stream().flatMap(share -> share.turns.stream()).flatMap(part -> part.waiting.stream());
+    /** Until it is woken, or should check again. Thousands may wait, and each check is a wake-up, so they get rarer. */
+    static void park(long sinceNanos) {
+        LockSupport.parkNanos(
+                Math.clamp((System.nanoTime() - sinceNanos) / 4, SHORTEST_CHECK_NANOS, LONGEST_CHECK_NANOS));
     }
 
     private static void wake(List<Waiter> waiters) {
@@ -297,7 +200,7 @@ final class Gate {
                 turns.add(share);
             }
             waiting--;
-            waiter.state = State.ADMITTED;
+            waiter.isAdmitted = true;
             admitted.add(waiter);
         }
         return admitted;
@@ -314,11 +217,10 @@ final class Gate {
     }
 
     private synchronized void giveUp(Waiter waiter) {
-        switch (waiter.state) {
-            case ARRIVING -> arrivals.remove(waiter);
-            case ADMITTED -> leave(waiter.tenant);
-            case WAITING -> remove(waiter);
-            case REFUSED -> {}
+        if (waiter.isAdmitted) {
+            leave(waiter.tenant);
+        } else {
+            remove(waiter);
         }
     }
 

@@ -10,6 +10,9 @@ public final class RecentQueries {
     /** A client that waits for each answer pauses too, for the round trip. */
     private static final int BUSY_WEIGHT = 2;
 
+    /** Few, since a large tenant may come to have most of a portal's queries. */
+    static final int LEAST_SMALL = 4;
+
     /** A bit for each. */
     private int small;
 
@@ -32,7 +35,7 @@ public final class RecentQueries {
     }
 
     public Traffic traffic() {
-        if (Integer.bitCount(small) <= Integer.SIZE / 2) {
+        if (Integer.bitCount(small) < LEAST_SMALL) {
             return Traffic.COSTLY;
         }
         return spareNanos < SPARE_NANOS ? Traffic.SMALL : Traffic.POOLED;

@@ -14,6 +14,7 @@ import java.util.Locale;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
@@ -79,9 +80,6 @@ public final class RunningQuery implements Cancellation {
     /** DuckDB may take this long to notice an interrupt. */
     private static final Duration HALT_PATIENCE = Duration.ofSeconds(2);
 
-    /** A run that holds a lookup's place for longer, without giving way, loses it. */
-    private static final long LONGEST_LOOKUP_NANOS = Duration.ofMillis(20).toNanos();
-
     private static final int DELAYS = Delay.values().length;
     private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
@@ -89,7 +87,10 @@ public final class RunningQuery implements Cancellation {
     private final Cancellation client;
     private final Traffic traffic;
     private boolean provedSmall;
-    private @Nullable PoolOverload pools;
+    private volatile @Nullable Admission admission;
+    private volatile long arrivalNanos;
+    private final Effort effort = new Effort();
+    private final AtomicInteger waitingForCores = new AtomicInteger();
     private volatile Stage stage = Stage.READING;
     private volatile boolean trialOver;
     private final HelperTime helpers = new HelperTime();
@@ -98,12 +99,15 @@ public final class RunningQuery implements Cancellation {
     private volatile long enteredNanos;
     private volatile LongSupplier timeElsewhere = () -> 0;
     private volatile IntSupplier freeThreads = () -> 0;
-    private volatile @Nullable HeavyPace pace;
     private Runnable whenSlow = () -> {};
     private @Nullable Gate place;
-    private @Nullable Gate waitingRoom;
+
+    /** The place that it has left while it waits for the store. */
+    private @Nullable Gate left;
+
+    private boolean isAtWork;
     private @Nullable Trial trial;
-    private @Nullable Turns turns;
+    private volatile @Nullable JavaLimit javaLimit;
     private @Nullable Runnable interrupt;
 
     /** What its scans hold in this turn, and the most that they have. Between turns, a result counts that itself. */
@@ -137,20 +141,34 @@ public final class RunningQuery implements Cancellation {
         return tenant.user();
     }
 
-    public void usePace(HeavyPace ofLane) {
-        pace = ofLane;
+    /** Does some of its work on any thread, once that has a core. A long task must {@link #giveWay} now and then. */
+    public <T extends @Nullable Object> T onCore(Supplier<T> task) {
+        Admission joined = admission;
+        if (joined == null || Stint.current() != null) {
+            giveWay();
+            return task.get();
+        }
+        try (var stint = new Stint(joined.scheduler, new Seat(tenant, arrivalNanos), effort)) {
+            awaitCore(stint);
+            return task.get();
+        }
     }
 
-    /** Scans some rows for the worker, and then rests for as long as its {@link HeavyPace} asks. */
-    public <T> T atPace(Supplier<T> scanning) {
-        HeavyPace mine = pace;
-        if (mine == null) {
-            return scanning.get();
-        }
-        long before = THREADS.getCurrentThreadCpuTime();
-        T scanned = scanning.get();
-        LockSupport.parkNanos(mine.restAfter(THREADS.getCurrentThreadCpuTime() - before));
-        return scanned;
+    /** Waits for another thread or process, and leaves its core to others meanwhile. */
+    public static <T extends @Nullable Object> T offCore(Supplier<T> wait) {
+        Stint stint = Stint.current();
+        return stint == null ? wait.get() : stint.standAside(wait);
+    }
+
+    private static void waitOffCore(Runnable wait) {
+        var _ = offCore(() -> {
+            wait.run();
+            return true;
+        });
+    }
+
+    public <T> T atPace(Supplier<T> block) {
+        return onCore(block);
     }
 
     void useThreads(IntSupplier free) {
@@ -163,7 +181,8 @@ public final class RunningQuery implements Cancellation {
     }
 
     public Stage stage() {
-        return stage;
+        Stage now = stage;
+        return waitingForCores.get() > 0 && !now.isInHeavyLane() ? Stage.QUEUED : now;
     }
 
     @Override
@@ -180,12 +199,12 @@ public final class RunningQuery implements Cancellation {
     /** Without room to spare, a query that can start again moves on towards the heavy lane, where few run at once. */
     @Override
     public synchronized void holdColumns(long moreBytes) {
-        if (place == null) {
+        if (!isAtWork) {
             return;
         }
         long wanted = Math.max(0, scanBytes + moreBytes);
         if (wanted > chargedBytes) {
-            if (turns != null || (trial != null && !stage.isInHeavyLane())) {
+            if (javaLimit != null || (trial != null && !stage.isInHeavyLane())) {
                 if (!MemoryAccount.CLIENTS.trySpare(wanted - chargedBytes)) {
                     trialOver = true;
                     throw new TrialOver();
@@ -198,50 +217,57 @@ public final class RunningQuery implements Cancellation {
         scanBytes = wanted;
     }
 
-    /**
-     * Like {@link #check}, for a {@linkplain QueryEngine#inJava run in Java}, which waits here for cheaper ones once it proves
-     * large. It is for the run's own thread, while that holds no lock and loads nothing for others.
-     *
-     * @throws io.tidewater.pgsql.PgException 53000 if the node is overloaded
-     */
+    /** @throws io.tidewater.pgsql.PgException 53000 if it would have to wait, and the node is overloaded */
+    @Override
     public void giveWay() {
         check();
-        Turns mine = turns;
-        if (mine != null && mine.isDue()) {
-            mine.measure();
-            if (mine.isOutOfTime()) {
+        Stint stint = Stint.current();
+        if (stint == null) {
+            return;
+        }
+        if (stint.isDue()) {
+            JavaLimit limit = javaLimit;
+            if (limit != null && limit.isUp()) {
                 throw new TrialOver();
             }
-            if (mine.isLarge()) {
-                queueAgain(mine);
-            }
-            mine.beginNext();
+            stint.report();
         }
+        awaitCore(stint);
     }
 
-    /** Says how many rows the run is about to read, and {@linkplain #giveWay gives way} at once if they are many. */
+    /** Says how many rows it has yet to read, and {@linkplain #giveWay gives way} at once if they are many. */
     public void expectRows(long rows) {
-        if (turns != null) {
-            turns.expectRows(rows);
+        long nanos = Effort.nanosFor(rows);
+        effort.expect(nanos);
+        JavaLimit limit = javaLimit;
+        if (limit != null) {
+            limit.expect(nanos);
+        }
+        Stint stint = Stint.current();
+        if (stint != null && nanos >= Seat.SMALL_NANOS) {
+            stint.report();
         }
         giveWay();
     }
 
     /** Gives the run more time, for so many rows that it takes block by block. */
     public void allowForStreamed(long rows) {
-        if (turns != null) {
-            turns.allowForStreamed(rows);
+        JavaLimit limit = javaLimit;
+        if (limit != null) {
+            limit.allowForStreamed(rows);
         }
     }
 
-    /** Whether its run in Java, which is under way, has had to {@linkplain #giveWay give way}. */
+    /** Of its run in Java, which is under way. */
     public boolean hasProvedLarge() {
-        return turns != null && turns.isLarge();
+        JavaLimit limit = javaLimit;
+        return limit != null && limit.hasProvedLarge();
     }
 
-    /** Its run in Java has the answer. */
-    void noteAnswer() {
+    /** Its run in Java has the answer. Returns whether it was small. */
+    boolean noteAnswer() {
         provedSmall = !hasProvedLarge();
+        return provedSmall;
     }
 
     public boolean hasProvedSmall() {
@@ -287,41 +313,34 @@ public final class RunningQuery implements Cancellation {
         waited.addAndGet(delay.ordinal(), System.nanoTime() - startNanos);
     }
 
-    private void awaitPlace(int rank, Consumer<Cancellation> wait) {
-        long start = System.nanoTime();
-        try {
-            if (traffic != Traffic.COSTLY) {
-                Objects.requireNonNull(pools).await(tenant, traffic, rank, refusal -> wait.accept(and(refusal)));
-            } else {
-                wait.accept(this);
+    private void awaitCore(Stint stint) {
+        if (!stint.seat.hasPlace) {
+            waitingForCores.incrementAndGet();
+            try {
+                queue(stage.isInHeavyLane(), checks -> joined().scheduler.await(stint.seat, checks));
+            } finally {
+                waitingForCores.decrementAndGet();
             }
+        }
+    }
+
+    private void queue(boolean isPatient, Consumer<Cancellation> wait) {
+        long start = System.nanoTime();
+        // A query that has a place in the heavy lane keeps it until it is done.
+        Traffic counted = stage.isInHeavyLane() ? Traffic.COSTLY : traffic;
+        try (Overload.Waiter waiter = joined().overload.begin(tenant, counted, effort, isPatient)) {
+            wait.accept(and(waiter));
         } finally {
             noteWait(Delay.ADMISSION, start);
         }
     }
 
-    private void queueAgain(Turns mine) {
-        Gate held;
-        synchronized (this) {
-            held = Objects.requireNonNull(place);
-            place = null;
-            stage = Stage.QUEUED;
-        }
-        if (held.equals(mine.gate)) {
-            // Refusing it now would waste its work.
-            awaitPlace(PoolOverload.SPARED, checks -> held.giveWay(tenant, mine.rank(), mine.graceNanos(), checks));
-        } else {
-            held.leave(tenant);
-            awaitPlace(mine.rank(), checks -> mine.gate.enter(tenant, mine.rank(), mine.graceNanos(), checks));
-        }
-        synchronized (this) {
-            place = mine.gate;
-            stage = Stage.LOOKUP;
-        }
+    private Admission joined() {
+        return Objects.requireNonNull(admission);
     }
 
-    synchronized void beginTurns(Turns fresh) {
-        turns = fresh;
+    void limitRun(JavaLimit limit) {
+        javaLimit = limit;
     }
 
     public void checkClient() {
@@ -382,64 +401,93 @@ public final class RunningQuery implements Cancellation {
         whenSlow.run();
     }
 
-    /**
-     * A quick query that waits for the store moves to the waiting room, if that has a place, and leaves its own to another.
-     * It comes back without queueing, since others may by then be waiting for what it loads.
-     */
+    /** It needs no core meanwhile. Others may come to wait for what it loads, so it goes on to the end of its block without a place. */
     @Override
     public void waitFor(Runnable wait) {
-        Stage before = stage;
-        Gate left = stepAside(before);
+        Stage before = stepAside();
         long start = System.nanoTime();
         try {
-            wait.run();
+            waitOffCore(wait);
         } finally {
             noteWait(Delay.STORE, start);
-            if (left != null) {
-                stepBack(left, before);
+            if (before != null) {
+                stepBack(before);
             }
         }
     }
 
-    private synchronized @Nullable Gate stepAside(Stage before) {
-        Gate left = place;
-        boolean brief = stage == before && (stage == Stage.QUICK || stage == Stage.LOOKUP);
-        if (!brief || left == null || waitingRoom == null || !waitingRoom.enterIfFree(tenant)) {
+    /** Leaves its place in the quick lane to another, unless too many have. Returns the stage that it has left, if any. */
+    private synchronized @Nullable Stage stepAside() {
+        Stage before = stage;
+        if ((before != Stage.QUICK && before != Stage.LOOKUP)
+                || (place != null && !joined().fetching.tryAcquire())) {
             return null;
         }
-        left.leave(tenant);
-        place = waitingRoom;
+        left = place;
+        place = null;
+        if (left != null) {
+            left.leave(tenant);
+        }
         stage = Stage.FETCHING;
-        return left;
+        return before;
     }
 
-    private synchronized void stepBack(Gate left, Stage before) {
+    private synchronized void stepBack(Stage before) {
         if (stage == Stage.FETCHING) {
-            left.overdraw(tenant);
-            Objects.requireNonNull(place).leave(tenant);
-            place = left;
             stage = before;
+            if (left != null) {
+                left.overdraw(tenant);
+                place = left;
+                forgetLeft();
+            }
         }
     }
 
-    void enter(Gate gate, Stage next, Gate waiting, PoolOverload watch) {
-        if (pools == null && traffic == Traffic.POOLED && !watch.admits(tenant)) {
-            throw Failures.overloaded();
+    private void forgetLeft() {
+        if (left != null) {
+            joined().fetching.release();
+            left = null;
         }
-        pools = watch;
-        stage = Stage.QUEUED;
-        switch (next) {
-            case QUICK -> awaitPlace(Integer.MAX_VALUE - 1, checks -> gate.enter(tenant, checks));
-            case HEAVY, LONG -> awaitPlace(Integer.MAX_VALUE, checks -> gate.enter(tenant, checks.and(this::noteSlow)));
-            case STREAMING -> gate.enter(tenant, and(this::noteSlow));
-            default -> awaitPlace(PoolOverload.SPARED, checks -> gate.enter(tenant, checks));
+    }
+
+    void join(Admission to) {
+        if (admission == null) {
+            arrivalNanos = System.nanoTime();
+            admission = to;
+        }
+    }
+
+    void enterQuickLane(Gate gate) {
+        if (!gate.enterIfFree(tenant)) {
+            stage = Stage.QUEUED;
+            int rank = Seat.rankOf(effort.remainingNanos());
+            waitOffCore(() -> queue(false, checks -> gate.enter(tenant, rank, checks)));
         }
         synchronized (this) {
             place = gate;
-            waitingRoom = waiting;
-            enteredNanos = System.nanoTime();
-            stage = next;
+            stage = Stage.QUICK;
         }
+        giveWay();
+    }
+
+    /** @param leastNanos what it counts as having left to do */
+    void enterHeavyLane(Gate gate, Stage next, long leastNanos) {
+        stage = Stage.QUEUED;
+        effort.expect(Math.max(leastNanos, effort.remainingNanos()));
+        if (next == Stage.STREAMING) {
+            gate.enter(tenant, and(this::noteSlow));
+        } else {
+            queue(true, checks -> gate.enter(tenant, checks.and(this::noteSlow)));
+        }
+        synchronized (this) {
+            place = gate;
+        }
+    }
+
+    synchronized void begin(Stage next) {
+        isAtWork = true;
+        enteredNanos = System.nanoTime();
+        stage = next;
     }
 
     /** Holds a place at a gate that is no stage's while it does a task. */
@@ -480,7 +528,9 @@ public final class RunningQuery implements Cancellation {
         chargedBytes = 0;
         scanBytes = 0;
         place = null;
-        turns = null;
+        forgetLeft();
+        isAtWork = false;
+        javaLimit = null;
         trial = null;
         trialOver = false;
         stage = Stage.READING;
@@ -537,14 +587,6 @@ public final class RunningQuery implements Cancellation {
 
     /** Ends a trial whose time is up, and interrupts DuckDB if the query should stop. The watchdog calls it often. */
     synchronized void enforce() {
-        if (turns != null
-                && stage == Stage.LOOKUP
-                && !turns.gate.equals(place)
-                && nanosAtWork() > LONGEST_LOOKUP_NANOS) {
-            turns.gate.overdraw(tenant);
-            Objects.requireNonNull(place).leave(tenant);
-            place = turns.gate;
-        }
         if (trial != null && trial.isUp().getAsBoolean()) {
             Gate longGate = trial.longGate();
             trial = null;

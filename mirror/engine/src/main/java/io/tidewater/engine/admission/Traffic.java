@@ -4,8 +4,8 @@ package io.tidewater.engine.admission;
 public enum Traffic {
     /** Too few small queries for any to be held up behind this one. */
     COSTLY,
-    /** Mostly small queries, with hardly a pause. If its client waits for each answer, no queue builds up there. */
+    /** Small queries, with hardly a pause. If its client waits for each answer, no queue builds up there. */
     SMALL,
-    /** Mostly small queries, and it has had time to spare. So it is a pool's, whose queries come whether or not the node keeps up. */
+    /** Small queries, and it has had time to spare. So it is a pool's, whose queries come whether or not the node keeps up. */
     POOLED
 }

@@ -9,6 +9,7 @@ import io.tidewater.engine.duckdb.DuckType;
 import io.tidewater.engine.duckdb.DuckType.Kind;
 import io.tidewater.engine.duckdb.RowSource;
 import io.tidewater.scan.Batch;
+import io.tidewater.scan.Cancellation;
 import io.tidewater.scan.Scan;
 import io.tidewater.table.vector.BytesVector;
 import io.tidewater.table.vector.ColumnVector;
@@ -16,7 +17,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Feeds DuckDB from a scan. DuckDB wants at least one column, so a scan of none yields a constant. */
-public record ScanSource(Scan scan) implements RowSource {
+public record ScanSource(Scan scan, Cancellation query) implements RowSource {
     /** Batches are joined up to this size, because DuckDB pays for each chunk as well as for each row. */
     private static final int WORTHWHILE_ROWS = DuckChunk.CAPACITY / 2;
 
@@ -67,7 +68,7 @@ public record ScanSource(Scan scan) implements RowSource {
         };
     }
 
-    private static final class BatchReader implements Reader {
+    private final class BatchReader implements Reader {
         private final Scan.Cursor cursor;
         private final int[] columns;
         private @Nullable Batch batch;
@@ -81,6 +82,7 @@ public record ScanSource(Scan scan) implements RowSource {
 
         @Override
         public int fill(DuckChunk chunk) {
+            query.giveWay();
             int filled = 0;
             long bytes = 0;
             while (!ended && filled < WORTHWHILE_ROWS && bytes < WORTHWHILE_BYTES) {

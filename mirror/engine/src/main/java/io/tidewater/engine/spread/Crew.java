@@ -5,7 +5,6 @@ import io.tidewater.base.NodeContext;
 import io.tidewater.base.peer.CallKind;
 import io.tidewater.base.peer.QueryPeer;
 import io.tidewater.base.peer.QueryPeers;
-import io.tidewater.base.peer.Standing.Duty;
 import io.tidewater.scan.Cancellation;
 import java.time.Duration;
 import java.util.List;
@@ -30,7 +29,6 @@ record Crew<P, R>(List<PartRunner<P, R>> nodes, int here) {
     static List<QueryPeer> working(QueryPeers peers) {
         return peers.connected().stream()
                 .filter(peer -> peer.standing().serving()
-                        && peer.standing().duty() != Duty.DASHBOARDS
                         && peer.health() != QueryPeer.Health.SILENT)
                 .toList();
     }

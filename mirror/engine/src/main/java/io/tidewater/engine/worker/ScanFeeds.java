@@ -73,7 +73,7 @@ final class ScanFeeds {
         /** Returns how many threads it can keep busy, or a negative number. */
         private int open(long pass, int scan, int[] columns) {
             try {
-                RowSource.Pass rows = new ScanSource(scans.get(scan)).open(columns);
+                RowSource.Pass rows = new ScanSource(scans.get(scan), running).open(columns);
                 List<DuckQuery.Column> all = query.scans().get(scan);
                 passes.put(
                         pass,
@@ -103,19 +103,23 @@ final class ScanFeeds {
 
         Then fill(SharedChunks memory, int wantedChunks, List<long[]> block) {
             try {
-                reader = reader == null ? pass.rows.newReader() : reader;
-                while (block.size() < wantedChunks && memory.usedBytes() < BLOCK_BYTES) {
-                    long[] chunk = memory.write(pass.types, reader);
-                    if (chunk[0] == 0) {
-                        return Then.END;
-                    }
-                    block.add(chunk);
-                }
-                return Then.PAUSE;
+                return feed.running.onCore(() -> read(memory, wantedChunks, block));
             } catch (RuntimeException e) {
                 feed.fail(e);
                 return Then.FAILED;
             }
+        }
+
+        private Then read(SharedChunks memory, int wantedChunks, List<long[]> block) {
+            reader = reader == null ? pass.rows.newReader() : reader;
+            while (block.size() < wantedChunks && memory.usedBytes() < BLOCK_BYTES) {
+                long[] chunk = memory.write(pass.types, reader);
+                if (chunk[0] == 0) {
+                    return Then.END;
+                }
+                block.add(chunk);
+            }
+            return Then.PAUSE;
         }
     }
 
@@ -180,7 +184,7 @@ final class ScanFeeds {
         link.chunks().clear();
         Then then = reading == null
                 ? Then.FAILED
-                : reading.feed.running.atPace(() -> reading.fill(link.chunks(), wantedChunks, block));
+                : reading.fill(link.chunks(), wantedChunks, block);
         link.writeList(block, link::writeLongs)
                 .writeChoice(then)
                 .writeBoolean(link.chunks().hasGrown());

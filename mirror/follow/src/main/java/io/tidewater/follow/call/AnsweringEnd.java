@@ -34,16 +34,16 @@ final class AnsweringEnd {
 
     static Standing standingIn(Frame frame) {
         ByteBuffer body = ByteBuffer.wrap(frame.body());
-        return new Standing(body.get() != 0, body.getInt(), body.getInt(), Standing.Duty.values()[body.get()]);
+        return new Standing(body.get() != 0, body.getInt(), body.getInt());
     }
 
     private static Frame frameOf(Standing standing) {
+        // Release 0.5 reads one more byte.
         byte[] body = new byte[2 + 2 * Integer.BYTES];
         ByteBuffer.wrap(body)
                 .put((byte) (standing.serving() ? 1 : 0))
                 .putInt(standing.share())
-                .putInt(standing.waiting())
-                .put((byte) standing.duty().ordinal());
+                .putInt(standing.waiting());
         return Frame.of(Frame.Type.STANDING, 0, body);
     }
 

@@ -117,10 +117,10 @@ class LinkedPeersTest {
         assertThat(first.takesWork()).isFalse();
         Eventually.until("the peer is gone", () -> caller.peers.connected().isEmpty());
 
-        start(1, 0, 1).peers.announce(() -> new Standing(true, 7, 3, Standing.Duty.ANALYSES));
+        start(1, 0, 1).peers.announce(() -> new Standing(true, 7, 3));
         Eventually.until(
                 "its standing is known",
-                () -> caller.onlyPeer().standing().equals(new Standing(true, 7, 3, Standing.Duty.ANALYSES)));
+                () -> caller.onlyPeer().standing().equals(new Standing(true, 7, 3)));
     }
 
     @Test

@@ -31,13 +31,6 @@ record ForwardedRun(
         Traffic traffic,
         Map<String, String> settings,
         RunInputs inputs) {
-    /** Only a run that is sent to a node for analyses has it, since its queue there is cut short by it. */
-    static final String TIMEOUT = "statement_timeout";
-
-    boolean isAnalysis() {
-        return settings.containsKey(TIMEOUT);
-    }
-
     byte[] encode() {
         var out = new ByteOutput(256);
         out.writeSized(plan.asBytes());

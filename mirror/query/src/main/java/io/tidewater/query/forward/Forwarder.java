@@ -13,7 +13,6 @@ import io.tidewater.base.NodeContext;
 import io.tidewater.base.Settings;
 import io.tidewater.base.peer.QueryPeer;
 import io.tidewater.base.peer.QueryPeers;
-import io.tidewater.base.peer.Standing.Duty;
 import io.tidewater.dialect.Execution;
 import io.tidewater.engine.QueryEngine;
 import io.tidewater.engine.admission.RunningQuery;
@@ -42,16 +41,14 @@ import java.util.Optional;
 import java.util.Set;
 
 /**
- * Passes a tenant's run to its owner, and a rare, large one across tenants to the node that keeps its statement's shapes or is set aside for such runs.
- * This node has by then chosen the position, checked the rights and bound the values, and it
+ * Passes a tenant's run to its owner. This node has by then chosen the position, checked the rights and bound the values, and it
  * still confirms the position and sends the rows. So a session cannot tell where its rows were computed.
  */
 public final class Forwarder {
     /** A longer request would hold up the others on its connection. */
     private static final int MOST_CHARACTERS = 256 << 10;
 
-    /** @param tenant empty if the owner is the statement's */
-    private record Destination(Optional<TenantHash> tenant, QueryPeer owner, RunInputs inputs) {}
+    private record Destination(TenantHash tenant, QueryPeer owner, RunInputs inputs) {}
 
     /** @param told the nodes that have been sent its definition */
     private record SentPlan(HashCode digest, Set<QueryPeer> told) {}
@@ -64,15 +61,12 @@ public final class Forwarder {
 
     private final QueryPeers peers;
     private final ThisNode self;
-    private final Environment environment;
     private final Division division;
     private final Owners owners;
     private final OwnerCalls calls;
     private final QueryEngine engine;
     private final MaintainedAnswers maintained;
     private final List<SettingDefinition> routeSettings;
-    private final RareStatements rare = new RareStatements();
-    private final long largeRows;
     private final Counter answered;
     private final Counter declined;
     private final Map<QueryPlan, SentPlan> sent = new MapMaker().weakKeys().makeMap();
@@ -95,10 +89,8 @@ public final class Forwarder {
         this.division = division;
         this.engine = engine;
         this.maintained = maintained;
-        environment = context.environment();
         this.owners = owners;
-        calls = new OwnerCalls(owners, environment, context.metrics());
-        largeRows = context.get(Settings.QUERY_SPREAD_ROWS);
+        calls = new OwnerCalls(owners, context.environment(), context.metrics());
         routeSettings = Router.settings(context);
         answered = context.metrics().counter("owner_answers");
         declined = context.metrics().counter("owner_declines");
@@ -112,11 +104,8 @@ public final class Forwarder {
     /** Empty if this node is to compute it. */
     public Optional<Answer> answer(SessionRun run) {
         BoundQuery query = run.query();
-        Destination to = destinationOf(query).or(() -> ownerOfStatement(query)).orElse(null);
-        if (to == null || (to.owner.standing().duty() != Duty.ANALYSES && goesToShapeHere(query))) {
-            return Optional.empty();
-        } else if (to.owner.equals(self)) {
-            division.noteComputed(query.requests());
+        Destination to = destinationOf(query).orElse(null);
+        if (to == null || to.owner.equals(self) || goesToShapeHere(query)) {
             return Optional.empty();
         }
         return fitsMessages(to, query) ? ask(to, run) : Optional.empty();
@@ -142,32 +131,7 @@ public final class Forwarder {
     private Optional<Destination> destinationOf(BoundQuery query) {
         return inputsOf(query)
                 .flatMap(inputs -> division.tenantOf(query.requests(), query.scope()::snapshot, query.running())
-                        .map(tenant -> new Destination(Optional.of(tenant), owners.first(tenant), inputs)));
-    }
-
-    /** There the runs of all nodes pay for one shape, or hold up no dashboards. */
-    private Optional<Destination> ownerOfStatement(BoundQuery query) {
-        return inputsOf(query)
-                .filter(_ -> switch (rare.noteRun(query.plan().form(), environment.nanoTime())) {
-                            case NEW -> self.standing().duty() == Duty.DASHBOARDS;
-                            case RARE ->
-                                self.standing().duty() == Duty.DASHBOARDS
-                                        || maintained.formOf(query).isPresent();
-                            case COMMON -> false;
-                        }
-                        && mayBeLarge(query))
-                .map(inputs -> new Destination(
-                        Optional.empty(),
-                        owners.ofStatement(TenantHash.ofStatement(query.plan().sql())),
-                        inputs));
-    }
-
-    private boolean mayBeLarge(BoundQuery query) {
-        return query.requests().stream()
-                        .mapToLong(request ->
-                                query.scope().snapshot().plan(request).rows())
-                        .sum()
-                >= largeRows;
+                        .map(tenant -> new Destination(tenant, owners.first(tenant), inputs)));
     }
 
     /** A small run would pass the shape by, and load its tenant. */
@@ -184,9 +148,7 @@ public final class Forwarder {
     private Optional<Answer> ask(Destination to, SessionRun run) {
         RunningQuery running = run.query().running();
         OwnerCalls.Request request = (node, whole) -> request(run, to.inputs, node, whole);
-        OwnerReply reply = running.whileForwarded(() -> to.tenant
-                .map(tenant -> calls.ask(to.owner, tenant, request, running))
-                .orElseGet(() -> calls.askOnly(to.owner, request, running)));
+        OwnerReply reply = running.whileForwarded(() -> calls.ask(to.owner, to.tenant, request, running));
         return switch (reply) {
             case OwnerReply.Rows(var rows, long workNanos, boolean small) -> {
                 answered.increment();
@@ -224,16 +186,13 @@ public final class Forwarder {
                         run.mayMove(),
                         query.running().tenant(),
                         query.running().traffic(),
-                        changedRouteSettings(query.scope(), node.standing().duty() == Duty.ANALYSES),
+                        changedRouteSettings(query.scope()),
                         inputs)
                 .encode();
     }
 
-    private Map<String, String> changedRouteSettings(RunScope scope, boolean isAnalysis) {
+    private Map<String, String> changedRouteSettings(RunScope scope) {
         Map<String, String> changed = new HashMap<>();
-        if (isAnalysis) {
-            changed.put(ForwardedRun.TIMEOUT, scope.settings().get(ForwardedRun.TIMEOUT));
-        }
         for (SettingDefinition setting : routeSettings) {
             String value = scope.settings().get(setting.name());
             if (!value.equals(setting.defaultValue())) {

@@ -45,14 +45,13 @@ import java.util.Optional;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The other end of a {@link Forwarder}. A run takes the same routes and places as one of this node's sessions, and goes no further. */
+/** The other end of a {@link Forwarder}. A run takes the same routes and turns as one of this node's sessions, and goes no further. */
 public final class PeerRuns {
     private static final Logger LOG = LoggerFactory.getLogger(PeerRuns.class);
     private static final int MOST_RESULT_BYTES = 2 << 20;
-    private static final long CATCH_UP_NANOS = Duration.ofMillis(100).toNanos();
 
-    /** The asking node would take far longer, and hold up its dashboards meanwhile. */
-    private static final long ANALYSIS_CATCH_UP_NANOS = Duration.ofSeconds(5).toNanos();
+    /** It is the asking node that hedges sooner, unless the cluster is too busy for that. */
+    private static final long CATCH_UP_NANOS = Duration.ofSeconds(1).toNanos();
 
     private static final class MovingOn extends RuntimeException {
         private static final long serialVersionUID = 1;
@@ -65,14 +64,12 @@ public final class PeerRuns {
     private final Mirror mirror;
     private final Router router;
     private final PeerPlans plans;
-    private final Division division;
     private final Environment environment;
     private final Counter runs;
     /** Nothing changes these, so threads can share them. */
     private final LoadingCache<Map<String, String>, SessionSettings> settings;
 
-    public PeerRuns(NodeContext context, Mirror mirror, Router router, PeerPlans plans, Division division) {
-        this.division = division;
+    public PeerRuns(NodeContext context, Mirror mirror, Router router, PeerPlans plans) {
         this.mirror = mirror;
         this.router = router;
         this.plans = plans;
@@ -120,7 +117,7 @@ public final class PeerRuns {
         }
         Optional<Snapshot> snapshot;
         try {
-            snapshot = mirror.at(defined.database(), run.stamp(), caller.and(catchUpLimit(run)));
+            snapshot = mirror.at(defined.database(), run.stamp(), caller.and(catchUpLimit()));
         } catch (ReadException _) {
             return Declined.UNAVAILABLE;
         }
@@ -129,11 +126,10 @@ public final class PeerRuns {
                 .orElse(Declined.UNABLE);
     }
 
-    private Cancellation catchUpLimit(ForwardedRun run) {
-        long limit = run.isAnalysis() ? ANALYSIS_CATCH_UP_NANOS : CATCH_UP_NANOS;
+    private Cancellation catchUpLimit() {
         long start = environment.nanoTime();
         return () -> {
-            if (environment.nanoTime() - start > limit) {
+            if (environment.nanoTime() - start > CATCH_UP_NANOS) {
                 throw new ReadException(ReadException.Reason.UNAVAILABLE, "this query node is behind its peer");
             }
         };
@@ -143,7 +139,6 @@ public final class PeerRuns {
         var running = new RunningQuery(scope.run.account(), scope.run.traffic(), caller);
         long before = running.workNanos();
         var query = new BoundQuery(plan, scope, scope.run.inputs(), running);
-        division.noteComputed(query.requests());
         try (Answer answer = router.answer(query)) {
             List<Batch> batches = new ArrayList<>();
             long bytes = 0;

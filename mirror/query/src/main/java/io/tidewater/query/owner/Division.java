@@ -23,14 +23,12 @@ public final class Division {
     private final Supplier<Optional<Snapshot>> latest;
     private final Environment environment;
     private final long mostUndividedBytes;
-    private final ColumnDemand demand;
     private final AtomicLong refreshedNanos;
     private volatile Optional<TenantColumns> columns = Optional.empty();
 
     public Division(NodeContext context, Supplier<Optional<Snapshot>> latest) {
         this.latest = latest;
         environment = context.environment();
-        demand = new ColumnDemand(environment.nanoTime());
         refreshedNanos = new AtomicLong(environment.nanoTime() - REFRESH_NANOS);
         mostUndividedBytes = switch (context.get(Settings.QUERY_DIVIDE_TENANTS)) {
             case "always" -> -1;
@@ -55,17 +53,6 @@ public final class Division {
     /** Whether the run's tenant depends on rows, and not only on its own values. */
     public boolean looksUpTenant(List<ScanRequest> requests) {
         return columns().flatMap(known -> known.lookupFor(requests)).isPresent();
-    }
-
-    /** For a run that this node computes from its tenant's rows. */
-    public void noteComputed(List<ScanRequest> requests) {
-        if (environment.random().nextInt(ColumnDemand.RUNS_PER_SAMPLE) == 0) {
-            columns().flatMap(known -> known.tenantOf(requests)).ifPresent(named -> demand.note(named.column()));
-        }
-    }
-
-    Optional<TenantColumns.ColumnId> busiestColumn() {
-        return demand.busiest(environment.nanoTime());
     }
 
     /** Empty unless tenants are divided. */

@@ -4,11 +4,14 @@ import io.tidewater.base.Environment;
 import io.tidewater.base.NodeContext;
 import io.tidewater.base.peer.QueryPeers;
 import io.tidewater.base.peer.Standing;
-import io.tidewater.base.peer.Standing.Duty;
 import io.tidewater.scan.index.BucketRanks;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import io.tidewater.base.peer.QueryPeer;
 import java.util.function.BooleanSupplier;
 import java.util.function.DoubleSupplier;
 import java.util.function.Function;
@@ -18,10 +21,9 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Tells a node which buckets of tenants to keep the pages of, and has it take them over once it does. Nothing is handed over when it
- * stops: the nodes that come second for its buckets keep their small tenants anyway, and fetch the rest as soon as it has gone.
+ * stops: the nodes that come second for its buckets keep their small tenants anyway, and fetch the rest once it has been gone for a minute.
  */
 public final class OwnTenants implements AutoCloseable {
-    private static final Logger LOG = LoggerFactory.getLogger(OwnTenants.class);
     private static final Duration PAUSE = Duration.ofMillis(250);
     /** A node whose disk keeps nothing does its share all the same. */
     private static final Duration LONGEST_TAKEOVER = Duration.ofMinutes(3);
@@ -29,17 +31,10 @@ public final class OwnTenants implements AutoCloseable {
     /** For each pause. */
     private static final int SHARE_TAKEN = Standing.WHOLE_SHARE / 4;
 
-    /** The same, so that the heirs have half a minute to fetch what they lack. */
-    private static final int SHARE_GIVEN_UP = Standing.WHOLE_SHARE / 128;
+    /** A restart takes less. Heirs that fetched its buckets at once would drop gigabytes of their own for them, and then fetch those again. */
+    private static final Duration LONGEST_ABSENCE = Duration.ofMinutes(1);
 
-    /**
-     * What the node is doing just now.
-     *
-     * @param largeWork about the cores that heavy queries and shapes take
-     */
-    public record Load(BooleanSupplier servesDashboards, DoubleSupplier largeWork) {}
-
-    private record Rivalry(Claims claims, List<String> serving) {}
+    private record Rivalry(Claims claims, List<String> present) {}
 
     private final ThisNode self;
     private final QueryPeers peers;
@@ -47,7 +42,10 @@ public final class OwnTenants implements AutoCloseable {
     private final Division division;
     private final Function<BucketRanks, OptionalLong> own;
     private final Environment environment;
-    private final Reserve reserve;
+
+    /** When each peer was met, or last served. */
+    private final Map<String, Long> seenNanos = new TreeMap<>();
+
     private @Nullable Rivalry rivalry;
     private BucketRanks amongRivals = BucketRanks.ALL;
     private long unableNanos;
@@ -67,46 +65,24 @@ public final class OwnTenants implements AutoCloseable {
         this.division = division;
         this.own = own;
         environment = context.environment();
-        reserve = Reserve.of(context);
         context.metrics().watch("tenant_share", () -> (double) self.standing().share() / Standing.WHOLE_SHARE);
-        context.metrics().watch("analysis_node", () -> self.standing().duty() == Duty.ANALYSES ? 1 : 0);
     }
 
     /** The node owns no tenant from now until it can answer. */
-    public void start(BooleanSupplier canAnswer, Load load) {
+    public void start(BooleanSupplier canAnswer) {
         self.takeShare(0);
         unableNanos = environment.nanoTime();
         Thread.ofPlatform().name("own-tenants").daemon().start(() -> {
             while (!closed) {
-                self.takeDuty(dutyUnder(load));
                 step(canAnswer.getAsBoolean());
                 environment.sleep(PAUSE);
             }
         });
     }
 
-    private Duty dutyUnder(Load load) {
-        if (reserve.step(
-                peers.connected(),
-                division.busiestColumn().isPresent(),
-                load.largeWork.getAsDouble(),
-                environment.nanoTime())) {
-            return Duty.ANALYSES;
-        }
-        return load.servesDashboards.getAsBoolean()
-                        && peers.connected().stream().anyMatch(Reserve::isAside)
-                ? Duty.DASHBOARDS
-                : Duty.ANY;
-    }
-
     void step(boolean canAnswer) {
         int share = self.standing().share();
         long now = environment.nanoTime();
-        if (self.standing().duty() == Duty.ANALYSES) {
-            giveUp(share);
-            unableNanos = now;
-            return;
-        }
         boolean hasPages = own.apply(ranks()).equals(OptionalLong.of(0));
         if (!canAnswer) {
             unableNanos = now;
@@ -115,25 +91,29 @@ public final class OwnTenants implements AutoCloseable {
         }
     }
 
-    /** Its tenants go a few at a time, and then their room. */
-    private void giveUp(int share) {
-        if (share == Standing.WHOLE_SHARE) {
-            LOG.info("This node gives up its tenants, and takes the large queries of all.");
+    private List<String> presentNodes() {
+        long now = environment.nanoTime();
+        for (QueryPeer peer : peers.connected()) {
+            if (peer.standing().serving() || !seenNanos.containsKey(peer.name())) {
+                seenNanos.put(peer.name(), now);
+            }
         }
-        self.takeShare(Math.max(0, share - SHARE_GIVEN_UP));
-        if (share == 0) {
-            var _ = own.apply(BucketRanks.NONE);
-        }
+        return Stream.concat(
+                        Stream.of(self.name()),
+                        seenNanos.entrySet().stream()
+                                .filter(seen -> now - seen.getValue() < LONGEST_ABSENCE.toNanos())
+                                .map(Map.Entry::getKey))
+                .toList();
     }
 
     private BucketRanks ranks() {
         if (!division.isInForce()) {
             return BucketRanks.ALL;
         }
-        var now = new Rivalry(owners.claims(), self.withServing(peers));
+        var now = new Rivalry(owners.claims(), presentNodes());
         if (!now.equals(rivalry)) {
             rivalry = now;
-            amongRivals = now.claims.ranksOf(self.name(), now.serving);
+            amongRivals = now.claims.ranksOf(self.name(), now.present);
         }
         return amongRivals;
     }

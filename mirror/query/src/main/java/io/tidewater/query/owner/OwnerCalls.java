@@ -15,8 +15,8 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Has a tenant's owner do a run. The second owner is asked as well if the first fails or falls silent, or, within a budget, if it
- * is late. The first answer counts, and the other call is cancelled.
+ * Has a tenant's owner do a run. The second owner is asked as well if the first fails or falls silent, or, within a budget and
+ * unless the run {@linkplain Owners#mustStay must stay}, if it is late. The first answer counts, and the other call is cancelled.
  */
 public final class OwnerCalls {
     static final CallKind RUN = new CallKind(1, CallKind.Traffic.BRIEF);
@@ -52,11 +52,11 @@ public final class OwnerCalls {
         if (credit.get() < RUNS_PER_HEDGE * MOST_SAVED_HEDGES) {
             credit.incrementAndGet();
         }
-        try (var first = new TenantCall(owner, tenant, request)) {
-            boolean mayHedgeIfLate = !owners.isLarge(tenant);
+        try (var first = new Call(owner, tenant, request)) {
+            boolean mayHedgeIfLate = true;
             while (!first.await()) {
                 cancellation.check();
-                if (!first.mayAnswer() || (mayHedgeIfLate && first.isLate() && spendCredit())) {
+                if (!first.mayAnswer() || (mayHedgeIfLate && first.isLate() && !owners.mustStay(tenant) && spendCredit())) {
                     mayHedgeIfLate = false;
                     Optional<OwnerReply> reply = askSecond(first, cancellation);
                     if (reply.isPresent() || !first.mayAnswer()) {
@@ -68,24 +68,11 @@ public final class OwnerCalls {
         }
     }
 
-    /**
-     * Has a statement's owner do a run. No other node could be sooner, and its time says nothing of the owner's health.
-     * A pause of a node for analyses is waited out until the call itself fails, or each would send its work to the dashboards' nodes.
-     */
-    public OwnerReply askOnly(QueryPeer owner, Request request, Cancellation cancellation) {
-        try (var call = new Call(owner, request)) {
-            while (!call.await() && (Reserve.isAside(owner) ? !call.hasEnded() : call.mayAnswer())) {
-                cancellation.check();
-            }
-            return call.outcome();
-        }
-    }
-
     /** Empty if the second owner has nothing to add. */
-    private Optional<OwnerReply> askSecond(TenantCall first, Cancellation cancellation) {
+    private Optional<OwnerReply> askSecond(Call first, Cancellation cancellation) {
         hedges.increment();
-        long besideFirstNanos = owners.isLarge(first.tenant) ? 0 : LONGEST_RACE_NANOS;
-        try (var second = new TenantCall(owners.second(first.tenant, first.node), first.tenant, first.request)) {
+        long besideFirstNanos = owners.mustStay(first.tenant) ? 0 : LONGEST_RACE_NANOS;
+        try (var second = new Call(owners.second(first.tenant, first.node), first.tenant, first.request)) {
             while (!first.isAnswered()
                     && second.mayAnswer()
                     && !(first.mayAnswer() && second.elapsedNanos() > besideFirstNanos)) {
@@ -102,15 +89,19 @@ public final class OwnerCalls {
         return credit.getAndUpdate(left -> left >= RUNS_PER_HEDGE ? left - RUNS_PER_HEDGE : left) >= RUNS_PER_HEDGE;
     }
 
-    private class Call implements AutoCloseable {
-        final QueryPeer node;
-        final Request request;
+    /** Its time and work are noted, for choosing owners and hedges. */
+    private final class Call implements AutoCloseable {
+        private final QueryPeer node;
+        private final TenantHash tenant;
+        private final Request request;
+        private final long startNanos = environment.nanoTime();
         private CompletableFuture<byte[]> pending;
         private boolean whole;
         private @Nullable OwnerReply reply;
 
-        Call(QueryPeer node, Request request) {
+        Call(QueryPeer node, TenantHash tenant, Request request) {
             this.node = node;
+            this.tenant = tenant;
             this.request = request;
             pending = node.call(RUN, request.to(node, false));
         }
@@ -134,18 +125,18 @@ public final class OwnerCalls {
                 return;
             }
             reply = got;
+            if (got instanceof OwnerReply.Rows rows) {
+                owners.noteWork(tenant, rows.workNanos());
+            }
+            owners.noteTime(node, tenant, elapsedNanos(), got == Declined.UNAVAILABLE);
         }
 
         CompletableFuture<?> awaited() {
             return reply == null ? pending : new CompletableFuture<>();
         }
 
-        boolean hasEnded() {
-            return reply != null;
-        }
-
         boolean mayAnswer() {
-            return reply == null && node.health() != Health.SILENT;
+            return reply == null && !owners.hasGone(node, tenant);
         }
 
         boolean isAnswered() {
@@ -154,34 +145,6 @@ public final class OwnerCalls {
 
         OwnerReply outcome() {
             return reply == null ? Declined.UNAVAILABLE : reply;
-        }
-
-        @Override
-        public void close() {
-            pending.cancel(false);
-        }
-    }
-
-    /** One whose time and work are noted, for choosing owners and hedges. */
-    private final class TenantCall extends Call {
-        private final TenantHash tenant;
-        private final long startNanos = environment.nanoTime();
-
-        TenantCall(QueryPeer node, TenantHash tenant, Request request) {
-            super(node, request);
-            this.tenant = tenant;
-        }
-
-        @Override
-        void look() {
-            boolean wasOpen = !hasEnded();
-            super.look();
-            if (wasOpen && hasEnded()) {
-                if (outcome() instanceof OwnerReply.Rows rows) {
-                    owners.noteWork(tenant, rows.workNanos());
-                }
-                owners.noteTime(node, tenant, elapsedNanos(), outcome() == Declined.UNAVAILABLE);
-            }
         }
 
         boolean isLate() {
@@ -194,8 +157,8 @@ public final class OwnerCalls {
 
         @Override
         public void close() {
-            super.close();
-            if (!hasEnded() && isLate()) {
+            pending.cancel(false);
+            if (reply == null && isLate()) {
                 owners.noteTime(node, tenant, elapsedNanos(), false);
             }
         }

@@ -15,6 +15,7 @@ final class OwnerTimes {
 
     private volatile long quantileNanos = Duration.ofMillis(40).toNanos();
     private volatile @Nullable Long avoidedSince;
+    private volatile @Nullable Long silentSince;
     private byte late;
     private long lastTenant;
 
@@ -35,6 +36,15 @@ final class OwnerTimes {
     /** About the time that 95% of the runs stay within. */
     long quantileNanos() {
         return quantileNanos;
+    }
+
+    /** For how long each look has found it silent. */
+    long noteSilence(boolean isSilent, long now) {
+        Long since = silentSince;
+        if (isSilent == (since == null)) {
+            silentSince = isSilent ? now : null;
+        }
+        return isSilent && since != null ? now - since : 0;
     }
 
     boolean isAvoided(long now) {

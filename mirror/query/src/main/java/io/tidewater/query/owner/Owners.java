@@ -18,18 +18,25 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Chooses who does a tenant's run: the node with the highest {@linkplain Claims claim} that is fit for it. A node is
- * passed over if it does not serve, has not taken the tenant over, is silent, is slower than the others, or has a far longer
- * queue than this one. This node does what no other is fit for.
+ * passed over if it does not serve, has not taken the tenant over, is silent, or is slower than the others. This node does what no other
+ * is fit for.
+ *
+ * <p>Any other node lacks most of the owner's pages, so a run costs several times as much there. While the cluster is strained, that would
+ * only add to the load, and a run leaves its owner only if that has gone.
  */
 public final class Owners {
     private static final long LEAST_HEDGE_NANOS = Duration.ofMillis(30).toNanos();
     private static final int HEDGE_FACTOR = 3;
     private static final long REFRESH_NANOS = Duration.ofMillis(100).toNanos();
 
-    /** How many more than twice this node's may wait there. Moving a busy tenant frees the most for the least loading. */
-    private static final int EXCESS_FOR_BUSY_TENANT = 8;
+    /** A node at which more queries wait is crowded. */
+    private static final int MOST_WAITING = 8;
 
-    private static final int EXCESS_FOR_ANY_TENANT = 128;
+    /** Queues come and go faster than a run's detour is paid for. */
+    private static final long STRAIN_NANOS = Duration.ofSeconds(1).toNanos();
+
+    /** Longer than a collector's pause, or than a busy node takes to answer a probe. */
+    private static final long LONGEST_PAUSE_NANOS = Duration.ofMillis(500).toNanos();
 
     private final QueryPeer self;
     private final QueryPeers peers;
@@ -39,6 +46,7 @@ public final class Owners {
     private volatile Claims claims;
     private volatile long usualNanos;
     private volatile long refreshedNanos;
+    private volatile long strainedUntil;
 
     /** @param self stands for this node */
     public Owners(QueryPeer self, QueryPeers peers, Environment environment) {
@@ -47,6 +55,7 @@ public final class Owners {
         this.environment = environment;
         claims = new Claims(Set.of(self.name()));
         refreshedNanos = environment.nanoTime() - REFRESH_NANOS;
+        strainedUntil = refreshedNanos;
     }
 
     /** Among all nodes that it has ever met. One that came later may know fewer, and differ on a few buckets' first and second. */
@@ -69,19 +78,6 @@ public final class Owners {
         return best(tenant, null);
     }
 
-    /** Who keeps a statement's shapes: a node for analyses if there is one. Another would have to scan and build them anew, so being slow or busy loses it none. */
-    public QueryPeer ofStatement(TenantHash statement) {
-        Claims ranking = claims();
-        return Stream.concat(
-                        Stream.of(self),
-                        peers.connected().stream()
-                                .filter(peer -> peer.health() != Health.SILENT || Reserve.isAside(peer)))
-                .filter(node -> node.standing().serving())
-                .max(Comparator.comparing(Reserve::isAside)
-                        .thenComparingLong(node -> ranking.of(statement.bucket(), node.name())))
-                .orElse(self);
-    }
-
     QueryPeer second(TenantHash tenant, QueryPeer first) {
         return best(tenant, first);
     }
@@ -96,10 +92,10 @@ public final class Owners {
         long now = environment.nanoTime();
         Claims ranking = claims();
         QueryPeer best = self;
-        long highest = hasShare(self, leastShare) ? ranking.of(tenant.bucket(), self.name()) : Long.MIN_VALUE;
+        long highest = self.standing().share() >= leastShare ? ranking.of(tenant.bucket(), self.name()) : Long.MIN_VALUE;
         for (QueryPeer peer : peers.connected()) {
             long claim = ranking.of(tenant.bucket(), peer.name());
-            if (claim > highest && !peer.equals(but) && hasShare(peer, leastShare) && isFit(peer, tenant, now)) {
+            if (claim > highest && !peer.equals(but) && peer.standing().share() >= leastShare && isFit(peer, tenant, now)) {
                 best = peer;
                 highest = claim;
             }
@@ -107,18 +103,32 @@ public final class Owners {
         return best;
     }
 
-    private static boolean hasShare(QueryPeer node, int leastShare) {
-        return leastShare > 0 ? node.standing().share() >= leastShare : !Reserve.isAside(node);
+    private boolean isFit(QueryPeer peer, TenantHash tenant, long now) {
+        if (!peer.standing().serving() || hasGone(peer, tenant)) {
+            return false;
+        } else if (mustStay(tenant)) {
+            return true;
+        }
+        // A small tenant who keeps its owner busy costs others little to fetch.
+        return !(isCrowded(peer) && costs.isBusy(tenant, now))
+                && (!isSlow(peer, peer.health(), now) || areMostSlow(now));
     }
 
-    private boolean isFit(QueryPeer peer, TenantHash tenant, long now) {
-        Health health = peer.health();
-        Standing standing = peer.standing();
-        int excess = standing.waiting() - 2 * self.standing().waiting();
-        return standing.serving()
-                && health != Health.SILENT
-                && excess <= (costs.isBusy(tenant, now) ? EXCESS_FOR_BUSY_TENANT : EXCESS_FOR_ANY_TENANT)
-                && (!isSlow(peer, health, now) || areMostSlow(now));
+    /** Whether it has been silent for so long that the tenant's runs should go elsewhere. */
+    boolean hasGone(QueryPeer peer, TenantHash tenant) {
+        boolean isSilent = peer.health() == Health.SILENT;
+        long silence = timesOf(peer).noteSilence(isSilent, environment.nanoTime());
+        return isSilent && (silence >= LONGEST_PAUSE_NANOS || !mustStay(tenant));
+    }
+
+    /** Whether a second node would take longer to fetch the tenant than it can save, or has no time for that. */
+    boolean mustStay(TenantHash tenant) {
+        refresh();
+        return isLarge(tenant) || environment.nanoTime() - strainedUntil < 0;
+    }
+
+    private static boolean isCrowded(QueryPeer node) {
+        return node.standing().waiting() > MOST_WAITING;
     }
 
     private boolean isSlow(QueryPeer peer, Health health, long now) {
@@ -133,11 +143,11 @@ public final class Owners {
 
     /** How long a run may take before the second owner is asked too. */
     long hedgeNanos(TenantHash tenant) {
-        return Math.max(LEAST_HEDGE_NANOS, HEDGE_FACTOR * (usualNanos() + costs.largestNanos(tenant)));
+        refresh();
+        return Math.max(LEAST_HEDGE_NANOS, HEDGE_FACTOR * (usualNanos + costs.largestNanos(tenant)));
     }
 
-    /** Whether a second node would take longer to load the tenant than any hedge can save. */
-    boolean isLarge(TenantHash tenant) {
+    private boolean isLarge(TenantHash tenant) {
         return costs.largestNanos(tenant) > LEAST_HEDGE_NANOS;
     }
 
@@ -152,8 +162,8 @@ public final class Owners {
         costs.note(tenant, workNanos, environment.nanoTime());
     }
 
-    /** That of the median owner, so that a slow one does not set its own standard. */
-    private long usualNanos() {
+    /** The usual time is that of the median owner, so that a slow one does not set its own standard. */
+    private void refresh() {
         long now = environment.nanoTime();
         if (now - refreshedNanos >= REFRESH_NANOS) {
             refreshedNanos = now;
@@ -162,8 +172,11 @@ public final class Owners {
                     .toArray();
             Arrays.sort(all);
             usualNanos = all.length == 0 ? 0 : all[(all.length - 1) / 2];
+            long crowded = peers.connected().stream().filter(Owners::isCrowded).count();
+            if (isCrowded(self) || 2 * crowded > all.length + 1) {
+                strainedUntil = now + STRAIN_NANOS;
+            }
         }
-        return usualNanos;
     }
 
     private OwnerTimes timesOf(QueryPeer peer) {

@@ -17,11 +17,6 @@ public record TenantHash(long bits) {
         return new TenantHash(Labels.of(tenant));
     }
 
-    /** For a statement of no tenant, which gets an owner in the same way. */
-    public static TenantHash ofStatement(String sql) {
-        return new TenantHash(Words.mix(sql.hashCode()));
-    }
-
     /** A run for a few tenants goes by one of them, whatever their order. */
     static Optional<TenantHash> ofAny(List<Value> tenants) {
         return tenants.stream().map(TenantHash::of).min(Comparator.comparingLong(TenantHash::bits));

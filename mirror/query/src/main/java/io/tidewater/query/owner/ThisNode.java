@@ -50,24 +50,12 @@ public final class ThisNode implements QueryPeer, AutoCloseable {
         standing = new Standing(
                 serving,
                 standing.share(),
-                Math.min(now, Math.ceilDiv(7 * standing.waiting() + now, 8)),
-                standing.duty());
+                Math.min(now, Math.ceilDiv(7 * standing.waiting() + now, 8)));
         return standing;
     }
 
-    /** Its name, and those of the peers that say that they serve tenants, however they answer just now. */
-    List<String> withServing(QueryPeers peers) {
-        Stream<QueryPeer> others =
-                peers.connected().stream().filter(peer -> peer.standing().serving() && !Reserve.isAside(peer));
-        return Stream.concat(Stream.of(this), others).map(QueryPeer::name).toList();
-    }
-
     synchronized void takeShare(int share) {
-        standing = new Standing(standing.serving(), share, standing.waiting(), standing.duty());
-    }
-
-    synchronized void takeDuty(Standing.Duty duty) {
-        standing = new Standing(standing.serving(), standing.share(), standing.waiting(), duty);
+        standing = new Standing(standing.serving(), share, standing.waiting());
     }
 
     @Override

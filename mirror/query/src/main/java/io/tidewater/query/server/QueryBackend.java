@@ -80,7 +80,7 @@ public final class QueryBackend implements Backend, AutoCloseable {
         var translations = new Translations(context.metrics());
         var division = new Division(context, () -> mirror.latest(Database.LIVE));
         var runs = new PeerRuns(
-                context, mirror, router, new PeerPlans(translations, users.access(), users.views()::current), division);
+                context, mirror, router, new PeerPlans(translations, users.access(), users.views()::current));
         asOwner = new ThisNode(context.self().name(), runs::answer, engine::queued, sessionThreads(), peers);
         var owners = new Owners(asOwner, peers, context.environment());
         ownTenants = new OwnTenants(context, asOwner, peers, owners, division, mirror::own);

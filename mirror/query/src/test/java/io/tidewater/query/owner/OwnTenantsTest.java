@@ -78,13 +78,15 @@ class OwnTenantsTest {
     }
 
     @Test
-    void itKeepsItsOwnBucketsAndThoseThatItInherits() {
+    void itKeepsItsOwnBucketsAndThoseOfANodeThatHasBeenGoneForAMinute() {
         var claims = new Claims(Set.of("query-1", "query-2", "query-3"));
         BucketRanks amongAll = claims.ranksOf("query-1", List.of("query-1", "query-2", "query-3"));
         assertThat(kept).isEqualTo(amongAll);
 
         others.getLast().standing = Standing.ABSENT;
-        tenants.step(true);
+        var _ = shareAfter(Duration.ofSeconds(59));
+        assertThat(kept).isEqualTo(amongAll);
+        var _ = shareAfter(Duration.ofSeconds(1));
 
         assertThat(kept)
                 .isEqualTo(claims.ranksOf("query-1", List.of("query-1", "query-2")))

@@ -66,7 +66,7 @@ class OwnersTest {
 
     @Test
     void aNodeGetsItsTenantsInStepWithItsShare() {
-        last.standing = new Standing(true, Standing.WHOLE_SHARE / 4, 0, Standing.Duty.ANY);
+        last.standing = new Standing(true, Standing.WHOLE_SHARE / 4, 0);
         List<TenantHash> quarter = ownedBy(last);
         assertThat(quarter)
                 .hasSizeBetween(1100, 1400)
@@ -94,7 +94,7 @@ class OwnersTest {
 
     @Test
     void whileNoNodeHasTakenATenantOverItsOwnerToBeGetsIt() {
-        nodes.forEach(node -> node.standing = new Standing(true, 0, 0, Standing.Duty.ANY));
+        nodes.forEach(node -> node.standing = new Standing(true, 0, 0));
         assertThat(ownedBy(last)).isEqualTo(ofLast);
     }
 
@@ -120,9 +120,9 @@ class OwnersTest {
     @Test
     void anOwnerWithAQueueLosesItsBusyTenantsFirstAndNoneIfThisNodeHasOneToo() {
         owners.noteWork(ofLast.getFirst(), Duration.ofMillis(100).toNanos());
-        last.standing = new Standing(true, Standing.WHOLE_SHARE, 20, Standing.Duty.ANY);
+        last.standing = new Standing(true, Standing.WHOLE_SHARE, 20);
         assertThat(ownedBy(last)).isEqualTo(ofLast.subList(1, ofLast.size()));
-        last.standing = new Standing(true, Standing.WHOLE_SHARE, 200, Standing.Duty.ANY);
+        last.standing = new Standing(true, Standing.WHOLE_SHARE, 200);
         assertThat(ownedBy(last)).isEmpty();
         nodes.getFirst().standing = last.standing;
         assertThat(ownedBy(last)).isEqualTo(ofLast);

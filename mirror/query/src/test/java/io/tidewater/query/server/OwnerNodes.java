@@ -96,7 +96,6 @@ final class OwnerNodes implements AutoCloseable {
                 Duration.ofDays(36_500));
         final QueryBackend backend;
         volatile Health health = Health.PROMPT;
-        volatile Optional<Standing.Duty> duty = Optional.empty();
         volatile Consumer<IncomingCall> beforeAnswer = _ -> {};
 
         private final String name;
@@ -170,8 +169,7 @@ final class OwnerNodes implements AutoCloseable {
 
         @Override
         public Standing standing() {
-            Standing own = backend.asOwner().standing();
-            return new Standing(own.serving(), own.share(), own.waiting(), duty.orElse(own.duty()));
+            return backend.asOwner().standing();
         }
 
         @Override

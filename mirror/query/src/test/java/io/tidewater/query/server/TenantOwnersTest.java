@@ -434,7 +434,7 @@ class TenantOwnersTest {
     void aNodeThatStartsGetsItsTenantsOnlyOnceItHasFoundThatItLacksNoPages() throws SQLException {
         Node added = nodes.start("always");
         var canAnswer = new AtomicBoolean();
-        added.backend.ownTenants().start(canAnswer::get, new OwnTenants.Load(() -> false, () -> 0));
+        added.backend.ownTenants().start(canAnswer::get);
         try (Connection there = added.connect("live")) {
             assertThat(ownersOfTwenty(there)).doesNotContain("query-3");
             canAnswer.set(true);
@@ -452,37 +452,6 @@ class TenantOwnersTest {
             owners.add(ownerOf(session, ordersOf(tenant)).orElseThrow());
         }
         return owners;
-    }
-
-    @Test
-    void largeQueriesLeaveTheNodesWithDashboardsForOneThatIsSetAside() throws SQLException {
-        nodes.settings = Map.of("query.spread_rows", "0");
-        Node busy = nodes.start("always");
-        Node aside = nodes.start("always");
-        nodes.settings = Map.of("query.analysis_nodes", "1");
-        Node follower = nodes.start("always");
-        aside.duty = Optional.of(Standing.Duty.ANALYSES);
-        for (Node node : List.of(asker, owner, busy, follower)) {
-            node.backend.ownTenants().start(() -> true, new OwnTenants.Load(() -> true, () -> 0));
-        }
-        Eventually.until(
-                "the file's last node has followed, and the others take only dashboards",
-                () -> follower.standing().duty() == Standing.Duty.ANALYSES
-                        && Stream.of(asker, owner, busy)
-                                .allMatch(node -> node.standing().duty() == Standing.Duty.DASHBOARDS));
-
-        try (Connection session = busy.connect("live");
-                Connection alone = nodes.start("never").connect("live")) {
-            List.of(aside, follower).forEach(node -> node.health = Health.SILENT);
-            for (int form = 0; form < 6; form++) {
-                String query =
-                        "SELECT tenant, count(*), sum(amount) AS s%d FROM orders GROUP BY 1 ORDER BY 1".formatted(form);
-                assertThat(rows(session, query)).isEqualTo(rows(alone, query));
-            }
-        }
-        assertThat(busy.count("owner_answers")).isEqualTo(6);
-        assertThat(List.of(asker, owner, busy))
-                .allMatch(node -> node.count("runs_for_peers") + node.count("spread_parts") == 0);
     }
 
     /** Completes with the first call. */

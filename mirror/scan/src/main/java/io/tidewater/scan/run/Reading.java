@@ -58,6 +58,11 @@ public final class Reading implements Cancellation {
     }
 
     @Override
+    public void giveWay() {
+        cancellation.giveWay();
+    }
+
+    @Override
     public void waitFor(Runnable wait) {
         for (Runnable fetch; (fetch = beforeWait.poll()) != null; ) {
             fetch.run();

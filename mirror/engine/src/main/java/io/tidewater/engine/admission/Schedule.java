@@ -1,0 +1,259 @@
+package io.tidewater.engine.admission;
+
+import io.tidewater.engine.Tenant;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.Objects;
+import java.util.SequencedSet;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides which threads compute, by the least remaining work. It has no threads, lock or clock of its own. See journal/one-scheduler.md.
+ *
+ * <ul>
+ *   <li>A user's next seat is the cheapest of the tenant who has the least work in all.
+ *   <li>Of the users' next seats, the cheapest goes first, and then that of the user who holds the fewest places.
+ *   <li>A seat takes the place of a large one that it outranks, and starts at once. The other stops at the end of its block.
+ *   <li>So that nobody starves, a quarter of the places are lent, a tick at a time, to users who have none and to old queries.
+ * </ul>
+ *
+ * There is a place for each core. Small seats may take twice as many, since waking a thread can take as long as their work.
+ */
+final class Schedule {
+    static final long OLD_NANOS = Duration.ofMillis(250).toNanos();
+
+    private static final Comparator<Seat> OLDEST =
+            Comparator.<Seat>comparingLong(seat -> seat.arrivalNanos).thenComparingLong(seat -> seat.number);
+
+    private static final Comparator<Seat> CHEAPEST =
+            Comparator.comparingInt(Seat::rank).thenComparing(OLDEST);
+
+    /** One tenant's seats. */
+    private static final class Part {
+        final Share share;
+        final NavigableSet<Seat> waiting = new TreeSet<>(CHEAPEST);
+        int seats;
+        long remainingNanos;
+
+        Part(Share share) {
+            this.share = share;
+        }
+
+        int rank() {
+            return Seat.rankOf(remainingNanos);
+        }
+    }
+
+    /** One user's. */
+    private static final class Share {
+        final NavigableSet<Part> waiting = new TreeSet<>(
+                Comparator.comparingInt(Part::rank).thenComparing(part -> part.waiting.first(), CHEAPEST));
+        int seats;
+        int held;
+
+        Seat next() {
+            return waiting.first().waiting.first();
+        }
+    }
+
+    private final int cores;
+    private final Consumer<Seat> placed;
+    private final Map<String, Share> shares = new HashMap<>();
+    private final Map<Tenant, Part> parts = new HashMap<>();
+    private final List<Seat> running = new ArrayList<>();
+
+    /** Those with waiting seats, the longest unserved first. */
+    private final SequencedSet<Share> turns = new LinkedHashSet<>();
+
+    private long numbers;
+    private int seats;
+
+    /** @param placed is told of each seat that gets a place */
+    Schedule(int cores, Consumer<Seat> placed) {
+        this.cores = cores;
+        this.placed = placed;
+    }
+
+    void add(Seat seat, long remainingNanos, long now) {
+        Part part = parts.computeIfAbsent(
+                seat.tenant, tenant -> new Part(shares.computeIfAbsent(tenant.user(), _ -> new Share())));
+        part.seats++;
+        part.share.seats++;
+        seats++;
+        seat.number = numbers++;
+        seat.heardNanos = now;
+        change(seat, remainingNanos, true);
+        dispatch(now);
+    }
+
+    void update(Seat seat, long remainingNanos, long now) {
+        seat.heardNanos = now;
+        change(seat, remainingNanos, !seat.hasPlace);
+        dispatch(now);
+    }
+
+    void remove(Seat seat, long now) {
+        if (seat.hasPlace) {
+            vacate(seat);
+        }
+        change(seat, 0, false);
+        Part part = partOf(seat);
+        seats--;
+        if (--part.seats == 0) {
+            parts.remove(seat.tenant);
+        }
+        if (--part.share.seats == 0) {
+            shares.remove(seat.tenant.user());
+        }
+        dispatch(now);
+    }
+
+    /** Lends places anew. A seat that has not been heard of, since it cannot stop or is blocked, counts as large as its silence. */
+    void tick(long now) {
+        for (Seat seat : running) {
+            seat.isGuest = false;
+            change(seat, Math.max(seat.remainingNanos, (now - seat.heardNanos) / 2), false);
+        }
+        if (!turns.isEmpty()) {
+            makeRoom(null);
+            dispatch(now);
+        }
+        for (int lent = 0; lent < Math.max(1, cores / 4); lent++) {
+            Seat guest = neediest(now);
+            if (guest == null) {
+                break;
+            }
+            guest.isGuest = true;
+            place(guest, now);
+            makeRoom(null);
+        }
+    }
+
+    int waiting() {
+        return seats - running.size();
+    }
+
+    private void dispatch(long now) {
+        // Ranks of users' and of tenants' seats can form a circle, so this must not go on until nobody outranks another.
+        for (int swaps = 0; !turns.isEmpty(); ) {
+            Seat next = next();
+            if (running.size() >= cores) {
+                boolean displaced = swaps++ <= cores && makeRoom(next);
+                if (!displaced && (next.rank() > 0 || running.size() >= 2 * cores)) {
+                    return;
+                }
+            }
+            place(next, now);
+        }
+    }
+
+    private Seat next() {
+        Share best = turns.getFirst();
+        for (Share share : turns) {
+            int order = Integer.compare(share.next().rank(), best.next().rank());
+            best = order < 0 || (order == 0 && share.held < best.held) ? share : best;
+        }
+        return best.next();
+    }
+
+    /** Takes the place of the costliest large seat: one that a rival outranks, or without a rival, any while there are too many. */
+    private boolean makeRoom(@Nullable Seat rival) {
+        Seat worst = null;
+        for (Seat seat : running) {
+            if (seat.rank() > 0
+                    && !seat.isGuest
+                    && (rival == null ? running.size() > cores : outranks(rival, seat))
+                    && (worst == null || CHEAPEST.compare(seat, worst) > 0)) {
+                worst = seat;
+            }
+        }
+        if (worst != null) {
+            vacate(worst);
+            change(worst, worst.remainingNanos, true);
+        }
+        return worst != null;
+    }
+
+    private boolean outranks(Seat rival, Seat holder) {
+        Part own = partOf(rival);
+        Part other = partOf(holder);
+        if (own.share.equals(other.share)) {
+            return own.rank() != other.rank() ? own.rank() < other.rank() : rival.rank() < holder.rank();
+        }
+        return rival.rank() != holder.rank() ? rival.rank() < holder.rank() : own.share.held + 1 < other.share.held;
+    }
+
+    /** The oldest seat of the user who holds the fewest places, if that is none or the seat is old. */
+    private @Nullable Seat neediest(long now) {
+        Seat neediest = null;
+        int fewest = Integer.MAX_VALUE;
+        for (Share share : turns) {
+            if (share.held < fewest) {
+                Seat oldest = share.waiting.stream()
+                        .flatMap(part -> part.waiting.stream())
+                        .min(OLDEST)
+                        .orElseThrow();
+                if (share.held == 0 || now - oldest.arrivalNanos >= OLD_NANOS) {
+                    neediest = oldest;
+                    fewest = share.held;
+                }
+            }
+        }
+        return neediest;
+    }
+
+    private void place(Seat seat, long now) {
+        change(seat, seat.remainingNanos, false);
+        Share share = partOf(seat).share;
+        share.held++;
+        if (turns.remove(share)) {
+            turns.add(share);
+        }
+        running.add(seat);
+        seat.heardNanos = now;
+        seat.hasPlace = true;
+        placed.accept(seat);
+    }
+
+    private void vacate(Seat seat) {
+        running.remove(seat);
+        partOf(seat).share.held--;
+        seat.hasPlace = false;
+        seat.isGuest = false;
+    }
+
+    /** All that the sets are sorted by changes here. */
+    private void change(Seat seat, long remainingNanos, boolean waits) {
+        Part part = partOf(seat);
+        Share share = part.share;
+        if (!part.waiting.isEmpty()) {
+            share.waiting.remove(part);
+            part.waiting.remove(seat);
+        }
+        part.remainingNanos += remainingNanos - seat.remainingNanos;
+        seat.remainingNanos = remainingNanos;
+        if (waits) {
+            part.waiting.add(seat);
+        }
+        if (!part.waiting.isEmpty()) {
+            share.waiting.add(part);
+        }
+        if (share.waiting.isEmpty()) {
+            turns.remove(share);
+        } else {
+            turns.add(share);
+        }
+    }
+
+    private Part partOf(Seat seat) {
+        return Objects.requireNonNull(parts.get(seat.tenant));
+    }
+}

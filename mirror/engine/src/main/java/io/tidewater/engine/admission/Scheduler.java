@@ -1,0 +1,59 @@
+package io.tidewater.engine.admission;
+
+import io.tidewater.scan.Cancellation;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.locks.LockSupport;
+
+/** Stops and wakes threads as a {@link Schedule} says. */
+final class Scheduler {
+    private final List<Seat> placed = new ArrayList<>();
+    private final Schedule schedule;
+
+    Scheduler(int cores) {
+        schedule = new Schedule(cores, seat -> {
+            if (!seat.thread.equals(Thread.currentThread())) {
+                placed.add(seat);
+            }
+        });
+    }
+
+    void add(Seat seat, long remainingNanos) {
+        change(() -> schedule.add(seat, remainingNanos, System.nanoTime()));
+    }
+
+    void update(Seat seat, long remainingNanos) {
+        change(() -> schedule.update(seat, remainingNanos, System.nanoTime()));
+    }
+
+    void remove(Seat seat) {
+        change(() -> schedule.remove(seat, System.nanoTime()));
+    }
+
+    void tick() {
+        change(() -> schedule.tick(System.nanoTime()));
+    }
+
+    void await(Seat seat, Cancellation cancellation) {
+        long start = System.nanoTime();
+        while (!seat.hasPlace) {
+            cancellation.check();
+            Gate.park(start);
+        }
+    }
+
+    synchronized int waiting() {
+        return schedule.waiting();
+    }
+
+    private void change(Runnable step) {
+        List<Seat> woken;
+        synchronized (this) {
+            step.run();
+            woken = List.copyOf(placed);
+            placed.clear();
+        }
+        // A thread that is woken may take this one's core, and all others would then wait for the lock.
+        woken.forEach(seat -> LockSupport.unpark(seat.thread));
+    }
+}

@@ -1,0 +1,37 @@
+package io.tidewater.engine.admission;
+
+import io.tidewater.engine.Tenant;
+
+/** One thread's claim to a core. Its {@link Schedule} alone changes it. */
+final class Seat {
+    /** With less work left, a query is small. */
+    static final long SMALL_NANOS = 1_000_000;
+
+    final Thread thread = Thread.currentThread();
+    final Tenant tenant;
+
+    /** When its query first asked for a core. */
+    final long arrivalNanos;
+
+    /** Without a place, its thread stops at the end of its block. */
+    volatile boolean hasPlace;
+
+    long number;
+    long remainingNanos;
+    long heardNanos;
+    boolean isGuest;
+
+    Seat(Tenant tenant, long arrivalNanos) {
+        this.tenant = tenant;
+        this.arrivalNanos = arrivalNanos;
+    }
+
+    /** Zero for small work, and one more for each doubling. Within a rank the oldest goes first, so few are half done at once. */
+    static int rankOf(long nanos) {
+        return Long.SIZE - Long.numberOfLeadingZeros(nanos / SMALL_NANOS);
+    }
+
+    int rank() {
+        return rankOf(remainingNanos);
+    }
+}

@@ -1,0 +1,77 @@
+package io.tidewater.engine.admission;
+
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** One thread's work for a query, from when it asks for a core until it needs none. Only that thread uses it. */
+final class Stint implements AutoCloseable {
+    private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
+    private static final ThreadLocal<@Nullable Stint> CURRENT = new ThreadLocal<>();
+    private static final long REPORT_NANOS = 1_000_000;
+
+    final Seat seat;
+    private final Scheduler scheduler;
+    private final Effort effort;
+    private long reportedNanos;
+    private long processorNanos;
+
+    /** It queues at once, but waits for nothing. */
+    Stint(Scheduler scheduler, Seat seat, Effort effort) {
+        this.scheduler = scheduler;
+        this.seat = seat;
+        this.effort = effort;
+        begin();
+    }
+
+    static @Nullable Stint current() {
+        return CURRENT.get();
+    }
+
+    /** By the wall clock, which is cheaper to read than the thread's. */
+    boolean isDue() {
+        return System.nanoTime() - reportedNanos >= REPORT_NANOS;
+    }
+
+    void report() {
+        measure();
+        scheduler.update(seat, effort.remainingNanos());
+    }
+
+    /** Does without a core for a while, and then queues again. */
+    <T extends @Nullable Object> T standAside(Supplier<T> wait) {
+        close();
+        try {
+            return wait.get();
+        } finally {
+            begin();
+        }
+    }
+
+    @Override
+    public void close() {
+        CURRENT.set(null);
+        scheduler.remove(seat);
+        measure();
+    }
+
+    private void begin() {
+        reportedNanos = System.nanoTime();
+        processorNanos = processorTime();
+        scheduler.add(seat, effort.remainingNanos());
+        CURRENT.set(this);
+    }
+
+    private void measure() {
+        long now = processorTime();
+        effort.add(now - processorNanos);
+        processorNanos = now;
+        reportedNanos = System.nanoTime();
+    }
+
+    /** A virtual thread has no clock of its own. */
+    private long processorTime() {
+        return seat.thread.isVirtual() ? System.nanoTime() : THREADS.getCurrentThreadCpuTime();
+    }
+}
