@@ -48,11 +48,16 @@ final class Overload {
 
     private static final int MOST_SAVED_REFUSALS = 256;
 
+    /** The clients of late queries may each wait for their answer, so that refusals drain nothing. */
+    private static final long NANOS_PER_LATE_REFUSAL = Duration.ofMillis(3).toNanos();
+
     /** Refusing a query wastes its work, so it may wait this many times as long as it has worked. */
     private static final int GRACE = 20;
 
-    /** A queue that is down to this part of its peak is a burst that is being worked off. */
-    private static final double SHRUNK = 0.6;
+    /** A queue that is down to this part of its peak, and stays there, is a burst that is being worked off. */
+    private static final double SHRUNK = 0.9;
+
+    private static final long SHRUNK_NANOS = Duration.ofMillis(400).toNanos();
 
     /** One wait. Whoever waits must park, and check it on waking. */
     final class Waiter implements Cancellation, AutoCloseable {
@@ -98,13 +103,15 @@ final class Overload {
         private long nanos;
         private double mean;
         private double peak;
+        private long shrunkNanos;
         private long relapseUntil = Long.MIN_VALUE;
 
         void pass(long passedNanos, int length, boolean isLong) {
-            mean += (length - mean) / 16;
+            mean += (length - mean) / 8;
             peak = Math.max(peak, mean);
             nanos += passedNanos;
-            if (!isLong || (!isRelapse() && mean < SHRUNK * peak)) {
+            shrunkNanos = mean < SHRUNK * peak ? shrunkNanos + passedNanos : 0;
+            if (!isLong || (!isRelapse() && shrunkNanos >= SHRUNK_NANOS)) {
                 nanos = 0;
                 peak = mean;
             }
@@ -203,7 +210,9 @@ final class Overload {
                 .toList();
         late.pass(nanos, waiters.size(), !overdue.isEmpty());
         if (late.stands(PATIENCE_NANOS)) {
-            overdue.forEach(waiter -> refuse(waiter, late));
+            overdue.stream()
+.limit(Math.ceilDiv(nanos * cores, NANOS_PER_LATE_REFUSAL))
+.forEach(waiter -> refuse(waiter, late));
         }
     }
 

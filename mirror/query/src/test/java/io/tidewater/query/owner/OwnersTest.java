@@ -118,14 +118,35 @@ class OwnersTest {
     }
 
     @Test
-    void anOwnerWithAQueueLosesItsBusyTenantsFirstAndNoneIfThisNodeHasOneToo() {
-        owners.noteWork(ofLast.getFirst(), Duration.ofMillis(100).toNanos());
-        last.standing = new Standing(true, Standing.WHOLE_SHARE, 20);
-        assertThat(ownedBy(last)).isEqualTo(ofLast.subList(1, ofLast.size()));
+    void anOwnerWithAQueueLosesOnlyItsBusySmallTenantsAndNoneIfThisNodeHasOneToo() {
+        IntStream.range(0, 10)
+                .forEach(_ -> owners.noteWork(ofLast.getFirst(), Duration.ofMillis(10).toNanos()));
+        owners.noteWork(ofLast.getLast(), Duration.ofSeconds(1).toNanos());
         last.standing = new Standing(true, Standing.WHOLE_SHARE, 200);
-        assertThat(ownedBy(last)).isEmpty();
-        nodes.getFirst().standing = last.standing;
+        assertThat(ownedBy(last)).isEqualTo(ofLast.subList(1, ofLast.size()));
+        crowd(List.of(nodes.getFirst()));
         assertThat(ownedBy(last)).isEqualTo(ofLast);
+    }
+
+    @Test
+    void aStrainedClusterSendsNoRunTwiceAndWaitsOutAPause() {
+        learnThatRunsAreQuick();
+        crowd(others);
+        answersAfter(last, 400, 1);
+        int before = callsMade();
+        ofLast.subList(0, 20).forEach(this::millisToRun);
+        last.health = Health.SILENT;
+        assertThat(millisToRun(ofLast.getFirst())).isGreaterThanOrEqualTo(400);
+        assertThat(callsMade()).isEqualTo(before + 21);
+        assertThat(last.calls.reversed().subList(0, 21)).noneMatch(CompletableFuture::isCancelled);
+
+        clock.sleep(Duration.ofMillis(100));
+        assertThat(ownedBy(last)).isEmpty();
+    }
+
+    private void crowd(List<ScriptedPeer> crowded) {
+        crowded.forEach(node -> node.standing = new Standing(true, Standing.WHOLE_SHARE, 20));
+        clock.sleep(Duration.ofMillis(100));
     }
 
     @Test
@@ -152,7 +173,7 @@ class OwnersTest {
     }
 
     @Test
-    void aLargeTenantIsNotLoadedTwiceUnlessItsOwnerFallsSilent() {
+    void aLargeTenantIsNotLoadedTwiceUnlessItsOwnerStaysSilent() {
         learnThatRunsAreQuick();
         TenantHash large = ofLast.getFirst();
         answersAfter(last, 0, 200);
@@ -163,7 +184,7 @@ class OwnersTest {
         assertThat(callsMade()).isEqualTo(before + 1);
 
         last.onCall = _ -> last.health = Health.SILENT;
-        assertThat(millisToRun(large)).isLessThan(50);
+        assertThat(millisToRun(large)).isBetween(500L, 550L);
     }
 
     @Test

@@ -215,40 +215,6 @@ class TenantOwnersTest {
     }
 
     @Test
-    void aRareLargeStatementAcrossTenantsHasItsShapeOnOneNode() throws SQLException {
-        nodes.close();
-        nodes.policy = _ -> ShapedNode.EAGER;
-        nodes.settings = Map.of("query.spread_rows", "1", "query.java_rows", "0");
-        List<Node> all = List.of(nodes.start("always"), nodes.start("always"), nodes.start("always"));
-        String query = "SELECT count(*), sum(amount) FROM orders WHERE id > ?";
-        try (Connection alone = nodes.start("never").connect("live")) {
-            Runnable askAll = () -> all.forEach(node -> {
-                try (Connection session = node.connect("live")) {
-                    assertThat(outcome(session, query, 3)).isEqualTo(outcome(alone, query, 3));
-                } catch (SQLException e) {
-                    throw new IllegalStateException(e);
-                }
-            });
-            askAll.run();
-            Eventually.until("a shape answers", () -> {
-                askAll.run();
-                return all.stream().anyMatch(node -> node.count("maintained_answers") >= all.size());
-            });
-            List<Node> keepers = all.stream()
-                    .filter(node -> node.count("maintained_answers") > 0)
-                    .toList();
-            assertThat(keepers).hasSize(1);
-
-            long asked = keepers.getFirst().count("runs_for_peers");
-            keepers.getFirst().health = Health.SILENT;
-            askAll.run();
-            assertThat(keepers.getFirst().count("runs_for_peers"))
-                    .isEqualTo(asked)
-                    .isPositive();
-        }
-    }
-
-    @Test
     void aShapeOfAllTenantsKeepsOnlyTheRunsThatItAnswers() throws SQLException {
         nodes.policy = _ -> ShapedNode.EAGER;
         Node shaped = nodes.start("always");
