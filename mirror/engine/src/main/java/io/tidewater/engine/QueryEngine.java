@@ -34,7 +34,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -294,7 +293,12 @@ public final class QueryEngine implements AutoCloseable {
         try {
             return ScopedValue.where(StringCap.CURRENT, cap)
                     .<@Nullable Outcome, RuntimeException>call(() -> LaneRun.whole(
-                            quick, call, scans.stream().map(scan -> new ScanSource(scan, query)).toList(), query));
+                            quick,
+                            call,
+                            scans.stream()
+                                    .map(scan -> new ScanSource(scan, query))
+                                    .toList(),
+                            query));
         } catch (RuntimeException e) {
             if (!cap.isExceeded()) {
                 throw e;

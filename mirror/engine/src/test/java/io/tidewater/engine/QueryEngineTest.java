@@ -406,7 +406,7 @@ class QueryEngineTest {
 
     private long spilledBytes() {
         return Arrays.stream(
-                        Objects.requireNonNull(dir.resolve("spill").toFile().listFiles()))
+                        Objects.requireNonNullElse(dir.resolve("spill").toFile().listFiles(), new File[0]))
                 .mapToLong(File::length)
                 .sum();
     }

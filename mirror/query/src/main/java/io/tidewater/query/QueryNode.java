@@ -28,7 +28,6 @@ import io.tidewater.objects.StoreException;
 import io.tidewater.pgwire.server.PgServer;
 import io.tidewater.pgwire.server.ServerOptions;
 import io.tidewater.query.access.Users;
-import io.tidewater.query.owner.OwnTenants;
 import io.tidewater.query.server.CancelRelay;
 import io.tidewater.query.server.DescriptionWait;
 import io.tidewater.query.server.QueryBackend;

@@ -1,6 +1,5 @@
 package io.tidewater.engine.admission;
 
-import io.tidewater.engine.Failures;
 import io.tidewater.engine.Tenant;
 import io.tidewater.scan.Cancellation;
 import java.util.ArrayList;
@@ -10,14 +9,9 @@ import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Queue;
 import java.util.SequencedSet;
 import java.util.TreeSet;
-import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -132,8 +132,8 @@ final class Overload {
 
     /** One user's waiters on connections that carry small queries. */
     private final class Pool {
-        final NavigableSet<Waiter> large = new TreeSet<>(
-                Comparator.<Waiter>comparingInt(waiter -> Seat.rankOf(waiter.remainingNanos))
+        final NavigableSet<Waiter> large =
+                new TreeSet<>(Comparator.<Waiter>comparingInt(waiter -> Seat.rankOf(waiter.remainingNanos))
                         .thenComparingLong(waiter -> -waiter.usedNanos)
                         .thenComparingLong(waiter -> waiter.number));
         final Multiset<Tenant> tenants = HashMultiset.create();
@@ -155,7 +155,8 @@ final class Overload {
     private long limitNanos = Long.MAX_VALUE;
     private long clockNanos;
     private long credit = MOST_SAVED_REFUSALS;
-    private volatile long refused;
+    private long spentUntil;
+    private long refused;
 
     Overload(int cores) {
         this.cores = cores;
@@ -184,7 +185,7 @@ final class Overload {
         admitted.increment();
     }
 
-    long refused() {
+    synchronized long refused() {
         return refused;
     }
 
@@ -192,7 +193,7 @@ final class Overload {
     synchronized void advance(long nanos, Duration longestWait) {
         limitNanos = longestWait.toNanos();
         clockNanos += nanos;
-        boolean wasSpent = credit == 0;
+        spentUntil = credit == 0 ? clockNanos + 2 * RELAPSE_NANOS : spentUntil;
         credit = Math.min(MOST_SAVED_REFUSALS, credit + MOST_REFUSALS * admitted.sumThenReset());
         for (Pool pool : pools.values()) {
             int length = pool.tenants.size();
@@ -201,7 +202,7 @@ final class Overload {
             if (!isLong) {
                 pool.spentNanos = 0;
             } else if (pool.spentNanos < FUTILE_NANOS) {
-                pool.spentNanos = Math.max(0, pool.spentNanos + (wasSpent ? nanos : -nanos));
+                pool.spentNanos = Math.max(0, pool.spentNanos + (clockNanos < spentUntil ? nanos : -nanos));
             }
         }
         pools.values().removeIf(pool -> pool.tenants.isEmpty() && pool.queue.mean < 1 && !pool.queue.isRelapse());
@@ -211,8 +212,8 @@ final class Overload {
         late.pass(nanos, waiters.size(), !overdue.isEmpty());
         if (late.stands(PATIENCE_NANOS)) {
             overdue.stream()
-.limit(Math.ceilDiv(nanos * cores, NANOS_PER_LATE_REFUSAL))
-.forEach(waiter -> refuse(waiter, late));
+                    .limit(Math.ceilDiv(nanos * cores, NANOS_PER_LATE_REFUSAL))
+                    .forEach(waiter -> refuse(waiter, late));
         }
     }
 

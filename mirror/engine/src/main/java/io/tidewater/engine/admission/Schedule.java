@@ -142,7 +142,8 @@ final class Schedule {
     }
 
     private void dispatch(long now) {
-        // Ranks of users' and of tenants' seats can form a circle, so this must not go on until nobody outranks another.
+        // Ranks of users' and of tenants' seats can form a circle, so this must not go on until nobody outranks
+        // another.
         for (int swaps = 0; !turns.isEmpty(); ) {
             Seat next = next();
             if (running.size() >= cores) {

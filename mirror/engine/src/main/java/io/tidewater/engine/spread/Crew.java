@@ -28,8 +28,7 @@ record Crew<P, R>(List<PartRunner<P, R>> nodes, int here) {
     /** A slow network matters little to a part, and leaving a node out moves rows to nodes that have not cached them. */
     static List<QueryPeer> working(QueryPeers peers) {
         return peers.connected().stream()
-                .filter(peer -> peer.standing().serving()
-                        && peer.health() != QueryPeer.Health.SILENT)
+                .filter(peer -> peer.standing().serving() && peer.health() != QueryPeer.Health.SILENT)
                 .toList();
     }
 

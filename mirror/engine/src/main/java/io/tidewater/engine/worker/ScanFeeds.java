@@ -182,9 +182,7 @@ final class ScanFeeds {
         int wantedChunks = link.readInt();
         List<long[]> block = new ArrayList<>();
         link.chunks().clear();
-        Then then = reading == null
-                ? Then.FAILED
-                : reading.fill(link.chunks(), wantedChunks, block);
+        Then then = reading == null ? Then.FAILED : reading.fill(link.chunks(), wantedChunks, block);
         link.writeList(block, link::writeLongs)
                 .writeChoice(then)
                 .writeBoolean(link.chunks().hasGrown());

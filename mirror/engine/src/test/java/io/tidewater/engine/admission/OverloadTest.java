@@ -159,17 +159,19 @@ class OverloadTest {
     void clientsThatTryAgainAtOnceGetFourRefusalsForEachAnswerAndThenNone() {
         standFull(POOLED, 0);
         List<Long> refusals = new ArrayList<>();
-        for (int step = 0; step < 120; step++) {
+        for (int step = 0; step < 600; step++) {
             long before = overload.refused();
-            while (refusedOf(queue(1, POOL, POOLED, 0)) > 0) {
-                waiting.removeLast();
+            for (int answer = 0; answer < 3; answer++) {
+                while (refusedOf(queue(1, POOL, POOLED, 0)) > 0) {
+                    waiting.removeLast();
+                }
+                serve(1);
             }
             refusals.add(overload.refused() - before);
-            serve(1);
-            pass(100);
+            pass(20);
         }
-        assertThat(refusals.subList(1, 90)).containsOnly((long) Overload.MOST_REFUSALS);
-        assertThat(refusals.subList(110, 120)).containsOnly(0L);
+        assertThat(refusals.subList(1, 490)).containsOnly(3L * Overload.MOST_REFUSALS);
+        assertThat(refusals.subList(510, 600)).containsOnly(0L);
     }
 
     @Test

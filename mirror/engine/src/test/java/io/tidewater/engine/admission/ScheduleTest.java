@@ -50,7 +50,8 @@ class ScheduleTest {
 
     @Test
     void aTenantsFloodOfSmallQueriesGoesBehindAnothersLargerOne() {
-        List<Seat> flood = IntStream.range(0, 100).mapToObj(_ -> add("pool/a", 0)).toList();
+        List<Seat> flood =
+                IntStream.range(0, 100).mapToObj(_ -> add("pool/a", 0)).toList();
         Seat other = add("pool/b", 4);
 
         flood.subList(0, 3).forEach(seat -> schedule.remove(seat, now));

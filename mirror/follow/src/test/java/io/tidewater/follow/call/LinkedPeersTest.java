@@ -119,8 +119,7 @@ class LinkedPeersTest {
 
         start(1, 0, 1).peers.announce(() -> new Standing(true, 7, 3));
         Eventually.until(
-                "its standing is known",
-                () -> caller.onlyPeer().standing().equals(new Standing(true, 7, 3)));
+                "its standing is known", () -> caller.onlyPeer().standing().equals(new Standing(true, 7, 3)));
     }
 
     @Test

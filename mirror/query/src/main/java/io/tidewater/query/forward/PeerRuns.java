@@ -21,7 +21,6 @@ import io.tidewater.follow.Mirror;
 import io.tidewater.pgsql.PgException;
 import io.tidewater.pgsql.SqlState;
 import io.tidewater.pgsql.settings.SessionSettings;
-import io.tidewater.query.owner.Division;
 import io.tidewater.query.owner.OwnerReply;
 import io.tidewater.query.owner.OwnerReply.Declined;
 import io.tidewater.query.plan.BoundQuery;

@@ -2,6 +2,7 @@ package io.tidewater.query.owner;
 
 import io.tidewater.base.Environment;
 import io.tidewater.base.NodeContext;
+import io.tidewater.base.peer.QueryPeer;
 import io.tidewater.base.peer.QueryPeers;
 import io.tidewater.base.peer.Standing;
 import io.tidewater.scan.index.BucketRanks;
@@ -10,14 +11,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.TreeMap;
-import java.util.stream.Stream;
-import io.tidewater.base.peer.QueryPeer;
 import java.util.function.BooleanSupplier;
-import java.util.function.DoubleSupplier;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Tells a node which buckets of tenants to keep the pages of, and has it take them over once it does. Nothing is handed over when it

@@ -5,7 +5,6 @@ import io.tidewater.base.Environment;
 import io.tidewater.base.Metrics;
 import io.tidewater.base.peer.CallKind;
 import io.tidewater.base.peer.QueryPeer;
-import io.tidewater.base.peer.QueryPeer.Health;
 import io.tidewater.query.owner.OwnerReply.Declined;
 import io.tidewater.scan.Cancellation;
 import java.time.Duration;
@@ -56,7 +55,8 @@ public final class OwnerCalls {
             boolean mayHedgeIfLate = true;
             while (!first.await()) {
                 cancellation.check();
-                if (!first.mayAnswer() || (mayHedgeIfLate && first.isLate() && !owners.mustStay(tenant) && spendCredit())) {
+                if (!first.mayAnswer()
+                        || (mayHedgeIfLate && first.isLate() && !owners.mustStay(tenant) && spendCredit())) {
                     mayHedgeIfLate = false;
                     Optional<OwnerReply> reply = askSecond(first, cancellation);
                     if (reply.isPresent() || !first.mayAnswer()) {

@@ -5,15 +5,12 @@ import io.tidewater.base.Environment;
 import io.tidewater.base.peer.QueryPeer;
 import io.tidewater.base.peer.QueryPeer.Health;
 import io.tidewater.base.peer.QueryPeers;
-import io.tidewater.base.peer.Standing;
 import java.time.Duration;
 import java.util.Arrays;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -92,10 +89,14 @@ public final class Owners {
         long now = environment.nanoTime();
         Claims ranking = claims();
         QueryPeer best = self;
-        long highest = self.standing().share() >= leastShare ? ranking.of(tenant.bucket(), self.name()) : Long.MIN_VALUE;
+        long highest =
+                self.standing().share() >= leastShare ? ranking.of(tenant.bucket(), self.name()) : Long.MIN_VALUE;
         for (QueryPeer peer : peers.connected()) {
             long claim = ranking.of(tenant.bucket(), peer.name());
-            if (claim > highest && !peer.equals(but) && peer.standing().share() >= leastShare && isFit(peer, tenant, now)) {
+            if (claim > highest
+                    && !peer.equals(but)
+                    && peer.standing().share() >= leastShare
+                    && isFit(peer, tenant, now)) {
                 best = peer;
                 highest = claim;
             }

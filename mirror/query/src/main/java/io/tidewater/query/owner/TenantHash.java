@@ -1,7 +1,6 @@
 package io.tidewater.query.owner;
 
 import io.tidewater.base.peer.Standing;
-import io.tidewater.table.codec.Words;
 import io.tidewater.table.schema.Value;
 import io.tidewater.table.state.Labels;
 import java.util.Comparator;

@@ -6,7 +6,6 @@ import io.tidewater.base.peer.QueryPeer;
 import io.tidewater.base.peer.QueryPeers;
 import io.tidewater.base.peer.Standing;
 import java.time.Duration;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.RejectedExecutionException;
@@ -17,7 +16,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.IntSupplier;
-import java.util.stream.Stream;
 
 /** This node as an owner. It does its peers' runs on threads of their own, and in the same way its own that race a peer's. */
 public final class ThisNode implements QueryPeer, AutoCloseable {
@@ -47,10 +45,8 @@ public final class ThisNode implements QueryPeer, AutoCloseable {
     /** What to tell the peers now. A queue counts only as far as it has lasted for a few of these calls. */
     public synchronized Standing announce(boolean serving) {
         int now = queued.getAsInt();
-        standing = new Standing(
-                serving,
-                standing.share(),
-                Math.min(now, Math.ceilDiv(7 * standing.waiting() + now, 8)));
+        standing =
+                new Standing(serving, standing.share(), Math.min(now, Math.ceilDiv(7 * standing.waiting() + now, 8)));
         return standing;
     }
 

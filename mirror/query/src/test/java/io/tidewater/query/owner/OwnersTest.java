@@ -120,7 +120,8 @@ class OwnersTest {
     @Test
     void anOwnerWithAQueueLosesOnlyItsBusySmallTenantsAndNoneIfThisNodeHasOneToo() {
         IntStream.range(0, 10)
-                .forEach(_ -> owners.noteWork(ofLast.getFirst(), Duration.ofMillis(10).toNanos()));
+                .forEach(_ ->
+                        owners.noteWork(ofLast.getFirst(), Duration.ofMillis(10).toNanos()));
         owners.noteWork(ofLast.getLast(), Duration.ofSeconds(1).toNanos());
         last.standing = new Standing(true, Standing.WHOLE_SHARE, 200);
         assertThat(ownedBy(last)).isEqualTo(ofLast.subList(1, ofLast.size()));
