@@ -1,5 +1,6 @@
 package io.tidewater.postgres;
 
+import com.google.common.collect.Lists;
 import com.google.common.collect.Sets;
 import io.tidewater.base.Environment;
 import io.tidewater.capture.ResumeRequest;
@@ -61,6 +62,7 @@ final class Housekeeper implements Copier.Requests, AutoCloseable {
     private static final int QUIET_DDL_POLLS = 20;
 
     private static final int TICKS_PER_LOOK_AT_TABLES = 10;
+    private static final int NEWCOMERS_AT_A_TIME = 100;
 
     /**
      * What the database last said.
@@ -281,8 +283,17 @@ final class Housekeeper implements Copier.Requests, AutoCloseable {
                     unannounced.addAll(Installation.tables(link));
                 }
                 var announcer = new Announcer(link, links, table -> lockWait = Optional.of(table));
+                List<Long> later = all ? putOffNewcomers(announcer, Set.copyOf(knownTables)) : List.of();
                 announceRequested(announcer);
                 if (all) {
+                    outlastLocks(announcer);
+                    if (!later.isEmpty()) {
+                        FactWriter.announce(link, Description.TOPIC, Description.LISTING);
+                    }
+                    for (List<Long> some : Lists.partition(later, NEWCOMERS_AT_A_TIME)) {
+                        unannounced.addAll(some);
+                        announceRequested(announcer);
+                    }
                     outlastLocks(announcer);
                     FactWriter.announce(link, Description.TOPIC, Description.WHOLE);
                     Installation.endListing(link, table -> lockWait = Optional.of(table));
@@ -300,6 +311,15 @@ final class Housekeeper implements Copier.Requests, AutoCloseable {
             announcementWanted.acquire();
             announcementWanted.drainPermits();
         }
+    }
+
+    /** No query needs to wait for these. One that has a namesake is among the facts until it joins, so that it hides the other. */
+    private List<Long> putOffNewcomers(Announcer announcer, Set<Long> knownTables) {
+        List<Long> later = announcer.newcomers(new TreeSet<>(Sets.difference(unannounced, knownTables))).stream()
+                .skip(NEWCOMERS_AT_A_TIME)
+                .toList();
+        later.forEach(unannounced::remove);
+        return later;
     }
 
     /** A request for a table that has been set aside waits until the earlier one is met. */

@@ -19,6 +19,7 @@ import io.tidewater.postgres.copy.Copier;
 import io.tidewater.postgres.copy.CopyProgress;
 import io.tidewater.postgres.decode.ChangeDecoder;
 import io.tidewater.postgres.decode.LookAhead;
+import io.tidewater.postgres.decode.ReplacedValues;
 import io.tidewater.postgres.decode.SourceValues;
 import io.tidewater.postgres.decode.StreamDoubts;
 import io.tidewater.postgres.decode.StreamedTransactions;
@@ -28,6 +29,8 @@ import io.tidewater.postgres.history.PrimaryWatch;
 import io.tidewater.postgres.history.Standbys;
 import io.tidewater.postgres.history.Timelines;
 import io.tidewater.postgres.install.Receipts;
+import io.tidewater.postgres.read.StandbyChoice;
+import io.tidewater.postgres.read.TrailingSnapshots;
 import io.tidewater.postgres.rows.MirrorWriter;
 import io.tidewater.postgres.rows.RowIndex;
 import io.tidewater.postgres.rows.RowLimit;
@@ -104,10 +107,12 @@ final class LogFollower implements AutoCloseable {
     private final Copier copier;
     private final StreamWaits waits;
     private final SourceValues sourceValues;
+    private final ReplacedValues replacedValues;
     private final ChangeDecoder changes;
     private final StreamedTransactions streamed;
     private final SlotReader slot;
     private final Standbys standbys;
+    private final StandbyChoice standbyChoice;
     private final Receipts receipts;
     private final Supplier<ExactReader> readers;
     private final RecentReader recentReader;
@@ -149,6 +154,7 @@ final class LogFollower implements AutoCloseable {
         this.database = start.database();
         this.lineage = start.lineage();
         this.standbys = new Standbys(database);
+        this.standbyChoice = new StandbyChoice(database);
         this.receipts = new Receipts(database);
         this.catalog = new MirrorCatalog(environment, start.catalog(), mirrorWriter);
         this.housekeeper = new Housekeeper(database, start.keptAttributes(), this::leaveSlot);
@@ -159,7 +165,7 @@ final class LogFollower implements AutoCloseable {
                 context.environment(),
                 context.get(Settings.TABLES_RETENTION));
         this.primaryWatch = new PrimaryWatch(database, start.server(), lineage, this::doubtPrimary);
-        this.copier = new Copier(context, database, catalog, mirrorWriter, housekeeper, new Published());
+        this.copier = new Copier(context, database, standbyChoice, catalog, mirrorWriter, housekeeper, new Published());
         this.waits = new StreamWaits(environment, context.get(Settings.SOURCE_MAX_TABLE_WAIT), copier);
         this.readers = readers;
         this.recentReader = new RecentReader(environment, readers);
@@ -169,11 +175,25 @@ final class LogFollower implements AutoCloseable {
         boolean binary = !hints.needsText && start.catalog().tables().stream().allMatch(MirroredTable::readsBinary);
         this.slot = new SlotReader(context.config(), database, start.from(), binary);
         this.auditor = new SourceAuditor(
-                context.config(), database, receipts, catalog, housekeeper, slot.queue(), new Published());
+                context.config(),
+                database,
+                standbyChoice,
+                receipts,
+                catalog,
+                housekeeper,
+                slot.queue(),
+                new Published());
         var lookAhead = new LookAhead(slot.queue(), RowLimit.of(context.config()));
+        var rowsByKey = new PresentRows(context.config(), database, catalog, receipts);
+        this.replacedValues = new ReplacedValues(
+                environment,
+                new TrailingSnapshots(database, housekeeper::tick),
+                rowsByKey,
+                mirrorWriter.omittedValues(),
+                receipts);
         this.sourceValues = new SourceValues(
                 environment,
-                new PresentRows(context.config(), database, catalog, receipts),
+                rowsByKey,
                 slot.queue(),
                 lookAhead,
                 housekeeper::tick,
@@ -189,6 +209,7 @@ final class LogFollower implements AutoCloseable {
                 housekeeper.facts(),
                 lookAhead,
                 sourceValues,
+                replacedValues,
                 new RowSearch(environment, mirrorWriter, waits, stored, hints.indexing, recentReader::last),
                 hints.indexing,
                 RowLimit.of(context.config()),
@@ -474,6 +495,7 @@ final class LogFollower implements AutoCloseable {
                 slot.failedCatchUps(),
                 slot.handOvers(),
                 slot.standbyStretches(),
+                standbyChoice.reads(),
                 slot.stalls(),
                 Duration.ofNanos(silentNanos),
                 slot.queue().streamedMessages(),
@@ -496,6 +518,7 @@ final class LogFollower implements AutoCloseable {
             long failedCatchUps,
             long handOvers,
             long standbyStretches,
+            long standbyReads,
             long stalls,
             Duration streamSilence,
             long streamedMessages,
@@ -534,10 +557,12 @@ final class LogFollower implements AutoCloseable {
         try (primaryWatch;
                 slot;
                 standbys;
+                standbyChoice;
                 receipts;
                 auditor;
                 streamed;
                 sourceValues;
+                replacedValues;
                 housekeeper) {
             copier.close();
         }

@@ -62,6 +62,7 @@ public final class PostgresCaptureNode implements Node {
         metrics.watch(Gauges.COMMITS, progress, LogFollower.Progress::commits);
         metrics.watch("catch_ups_total", progress, LogFollower.Progress::catchUps);
         metrics.watch("standby_stretches_total", progress, LogFollower.Progress::standbyStretches);
+        metrics.watch("standby_reads_total", progress, LogFollower.Progress::standbyReads);
         metrics.watch("catch_up_hand_overs_total", progress, LogFollower.Progress::handOvers);
         metrics.watch("failed_catch_ups_total", progress, LogFollower.Progress::failedCatchUps);
         metrics.watch("stream_stalls_total", progress, LogFollower.Progress::stalls);

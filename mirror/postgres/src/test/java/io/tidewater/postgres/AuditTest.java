@@ -16,6 +16,7 @@ import io.tidewater.postgres.history.Bookmark;
 import io.tidewater.postgres.history.CatalogStore;
 import io.tidewater.postgres.install.Installation;
 import io.tidewater.postgres.install.Receipts;
+import io.tidewater.postgres.read.StandbyChoice;
 import io.tidewater.postgres.schema.MirrorCatalog;
 import io.tidewater.postgres.slot.SlotReader;
 import io.tidewater.scan.snapshot.Snapshot;
@@ -220,6 +221,7 @@ class AuditTest extends OnEachVersion {
                 var auditor = new SourceAuditor(
                         rig.config(),
                         database,
+                        new StandbyChoice(database),
                         receipts,
                         asleep,
                         new Housekeeper(database, Attributes.NONE, () -> {}),

@@ -12,10 +12,12 @@ import io.tidewater.testkit.Slow;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Random;
 import java.util.StringJoiner;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -33,6 +35,12 @@ class LargeValuesTest extends OnEachVersion {
             CREATE TABLE docs (n int DEFAULT 0, id int PRIMARY KEY, a text DEFAULT large(), b text DEFAULT large(), pad char(700) DEFAULT '');
             ALTER TABLE docs ALTER a SET STORAGE external, ALTER b SET STORAGE external, ALTER pad SET STORAGE plain;
             INSERT INTO docs (id) SELECT generate_series(1, %d)""".formatted(ROWS);
+
+    private static final String SIGNED = """
+            CREATE FUNCTION sign() RETURNS trigger LANGUAGE plpgsql AS
+              'BEGIN NEW.pad := left(NEW.a, 32) || coalesce(left(NEW.b, 32), ''null''); RETURN NEW; END';
+            CREATE TRIGGER sign BEFORE INSERT OR UPDATE ON docs FOR EACH ROW EXECUTE FUNCTION sign();
+            UPDATE docs SET n = 0""";
 
     static LongStream seeds() {
         return LongStream.rangeClosed(1, Long.getLong("tidewater.seeds", 1));
@@ -113,6 +121,38 @@ class LargeValuesTest extends OnEachVersion {
                 .isZero();
     }
 
+    /** Each transaction replaces the value that it has just left out, so the source has it no more when capture asks. */
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void replacedValuesComeFromATrailingSnapshot(long seed) {
+        var random = new Random(seed * 41 + version);
+        rig.sql(DOCS, SIGNED);
+        rig.start();
+        long epoch = rig.epoch();
+        Iterator<Integer> fresh = IntStream.rangeClosed(1, ROWS).iterator();
+        List<Long> places = new ArrayList<>();
+        int[] spared = {0};
+        Eventually.until("ten replaced values have needed no look into the mirror", () -> {
+            double lookups = rig.report().gauge("large_value_lookups_total").orElseThrow();
+            rig.sql("UPDATE docs SET n = n + 1 WHERE id = %d; UPDATE docs SET a = large() WHERE id = %1$d"
+                    .formatted(fresh.next()));
+            rig.caughtUp();
+            spared[0] += rig.report().gauge("large_value_lookups_total").orElseThrow() == lookups ? 1 : 0;
+            return spared[0] == 10;
+        });
+        assertThat(rig.epoch()).as("capture has not resumed").isEqualTo(epoch);
+
+        for (int i = 0; i < 150; i++) {
+            change(random);
+            places.add(rig.endOfLog());
+            if (i % 30 == 0) {
+                rig.caughtUp();
+            }
+        }
+        rig.assertMirrored();
+        assertSigned(places);
+    }
+
     @Test
     void theSourceIsNotScannedForAKeyWhoseOperatorIsAnExtensions() {
         rig.sql(DOCS, "CREATE EXTENSION citext; ALTER TABLE docs ALTER id TYPE citext");
@@ -132,9 +172,7 @@ class LargeValuesTest extends OnEachVersion {
     @MethodSource("seeds")
     void noUpdateGetsTheValuesOfALaterOne(long seed) throws IOException {
         var random = new Random(seed * 37 + version);
-        rig.sql(DOCS, """
-                CREATE FUNCTION sign() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN NEW.pad := left(NEW.a, 32) || coalesce(left(NEW.b, 32), ''null''); RETURN NEW; END';
-                CREATE TRIGGER sign BEFORE INSERT OR UPDATE ON docs FOR EACH ROW EXECUTE FUNCTION sign(); UPDATE docs SET n = 0""");
+        rig.sql(DOCS, SIGNED);
         rig.start();
         rig.settled();
         List<Long> places = new ArrayList<>();
@@ -148,6 +186,10 @@ class LargeValuesTest extends OnEachVersion {
             rig.assertMirrored();
         }
 
+        assertSigned(places);
+    }
+
+    private void assertSigned(List<Long> places) {
         for (long place : places) {
             Snapshot then = rig.at(place);
             assertThat(MirrorRig.rows(then, then.tables().getFirst()))

@@ -126,6 +126,10 @@ public final class TableStates {
         return of(id).refusal;
     }
 
+    public int count() {
+        return states.size();
+    }
+
     /** A view of the ids of the tables that are not live. */
     public NavigableSet<Integer> unfinished() {
         return Collections.unmodifiableNavigableSet(unfinished);

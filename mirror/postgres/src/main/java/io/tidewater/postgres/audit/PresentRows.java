@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Reads rows of the source by their keys, as they are now. It connects when it is first asked. Not thread-safe. */
+/** Reads rows of the source by their keys. It connects when it is first asked. Not thread-safe. */
 public final class PresentRows implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(PresentRows.class);
     private static final long MAX_BYTES = 16 << 20;
@@ -58,14 +58,22 @@ public final class PresentRows implements AutoCloseable {
         this.patience = config.get(Settings.SOURCE_MAX_TABLE_WAIT);
     }
 
-    /** Empty if the table cannot be read now, or if anything but changes of single rows may have given it other values. */
-    public Optional<Found> read(MirroredTable table, long leaf, Collection<List<Value>> keys) {
-        if (!catalog.files().knowsAll(List.of(leaf)) || !KeyCondition.usesIndex(table)) {
+    public static boolean canRead(MirroredTable table) {
+        return KeyCondition.usesIndex(table);
+    }
+
+    /**
+     * Empty if the table cannot be read now, or if anything but changes of single rows may have given it other values.
+     *
+     * @param shared the name of an exported snapshot to read at, instead of a new one
+     */
+    public Optional<Found> read(MirroredTable table, long leaf, Collection<List<Value>> keys, Optional<String> shared) {
+        if (!catalog.files().knowsAll(List.of(leaf)) || !canRead(table)) {
             return Optional.empty();
         }
         Found found;
         try {
-            found = visit(table, new Leaf(leaf, catalog.files().of(leaf), 1, 1), keys);
+            found = visit(table, new Leaf(leaf, catalog.files().of(leaf), 1, 1), keys, shared);
         } catch (TableChanged | UnfitValueException | OwnerSession.Refused | DatabaseException e) {
             LOG.debug("Cannot read rows of {} by their keys", table.source(), e);
             Optional.ofNullable(session).ifPresent(OwnerSession::close);
@@ -75,7 +83,7 @@ public final class PresentRows implements AutoCloseable {
         return Optional.of(found).filter(_ -> isUnaltered(table.source()));
     }
 
-    private Found visit(MirroredTable table, Leaf leaf, Collection<List<Value>> keys) {
+    private Found visit(MirroredTable table, Leaf leaf, Collection<List<Value>> keys, Optional<String> shared) {
         TableSchema schema = table.schema();
         String condition = KeyCondition.matching(
                 table,
@@ -84,7 +92,7 @@ public final class PresentRows implements AutoCloseable {
                         .map(key ->
                                 new ComparedRow(key.stream().map(Optional::of).toList()))
                         .toList());
-        return session().visit(leaf, Optional.empty(), LOCK_PATIENCE, visit -> {
+        return session().visit(leaf, shared, LOCK_PATIENCE, visit -> {
             SourceTableReader.requireFit(visit, table.source(), leaf, condition, limit);
             Map<List<Value>, Row> rows = new HashMap<>();
             long[] bytes = {0};

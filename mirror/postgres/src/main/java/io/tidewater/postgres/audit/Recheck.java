@@ -6,11 +6,15 @@ import io.tidewater.base.Environment;
 import io.tidewater.base.Position;
 import io.tidewater.base.RepeatedJob;
 import io.tidewater.postgres.connection.DatabaseException;
+import io.tidewater.postgres.connection.SourceConnection;
 import io.tidewater.postgres.connection.SourceConnections;
 import io.tidewater.postgres.connection.SourceDatabase;
 import io.tidewater.postgres.copy.Copier;
 import io.tidewater.postgres.copy.SourceDigests;
+import io.tidewater.postgres.read.Standby;
+import io.tidewater.postgres.read.StandbyChoice;
 import io.tidewater.postgres.read.TableChanged;
+import io.tidewater.postgres.read.VisibleTransactions;
 import io.tidewater.postgres.schema.MirrorCatalog;
 import io.tidewater.postgres.schema.MirroredTable;
 import io.tidewater.scan.ReadException;
@@ -65,6 +69,7 @@ final class Recheck implements AutoCloseable {
     private final Copier.Requests requests;
     private final SourceAuditor.Mirror mirror;
     private final SourceConnections links;
+    private final StandbyChoice standbys;
     private final RepeatedJob job;
     private final Misses misses = new Misses();
     private final ExecutorService thread = Executors.newSingleThreadExecutor(
@@ -76,14 +81,19 @@ final class Recheck implements AutoCloseable {
     private volatile List<String> status = List.of();
     private volatile long dueNanos;
 
+    /** Of the background thread. A standby that cancels one long snapshot would cancel the next. */
+    private boolean hasStandbyFailed;
+
     Recheck(
             Scope scope,
             ClusterConfig config,
             SourceDatabase database,
+            StandbyChoice standbys,
             MirrorCatalog catalog,
             Copier.Requests requests,
             SourceAuditor.Mirror mirror) {
         this.scope = scope;
+        this.standbys = standbys;
         this.environment = database.environment();
         this.dueNanos = environment.nanoTime();
         this.job = new RepeatedJob(environment, "compare whole tables with the source", Duration.ofMinutes(15));
@@ -149,9 +159,11 @@ final class Recheck implements AutoCloseable {
 
     private List<Verdict> compare(List<MirroredTable> tables) {
         List<Verdict> verdicts = new ArrayList<>();
+        Optional<Standby> standby = hasStandbyFailed ? Optional.empty() : standbys.await();
         try {
             ExactReader reader = mirror.open();
-            try (SourceDigests source = SourceDigests.take(config, links)) {
+            try (SourceDigests source =
+                    standby.flatMap(this::snapshotOn).orElseGet(() -> SourceDigests.take(config, links))) {
                 long start = environment.nanoTime();
                 requests.tick();
                 Snapshot snapshot = reader.withUnverifiedAt(
@@ -165,7 +177,13 @@ final class Recheck implements AutoCloseable {
                 }
             }
             job.succeeded();
+            hasStandbyFailed = false;
         } catch (RuntimeException e) {
+            if (standby.isPresent()) {
+                LOG.info("The next tables are compared with the primary. {}", e.getMessage());
+                hasStandbyFailed = true;
+                return verdicts;
+            }
             job.failed(e);
             if (!thread.isShutdown()) {
                 LOG.warn("Comparing tables in full failed, and is tried again", e);
@@ -173,6 +191,15 @@ final class Recheck implements AutoCloseable {
             dueNanos = environment.nanoTime() + PAUSE_AFTER_FAILURE.toNanos();
         }
         return verdicts;
+    }
+
+    private Optional<SourceDigests> snapshotOn(Standby standby) {
+        try (SourceConnection primary = links.connect()) {
+            long endOfLog = VisibleTransactions.of(primary).endOfLog();
+            requests.tick();
+            standby.awaitReplay(endOfLog);
+        }
+        return SourceDigests.take(config, links.database(), standby);
     }
 
     /** Empty if DDL has come in between, or a hold. */

@@ -8,6 +8,8 @@ import io.tidewater.postgres.copy.Copier;
 import io.tidewater.postgres.read.Leaf;
 import io.tidewater.postgres.read.OpenWriters;
 import io.tidewater.postgres.read.OwnerSession;
+import io.tidewater.postgres.read.Standby;
+import io.tidewater.postgres.read.StandbyChoice;
 import io.tidewater.postgres.read.TableChanged;
 import io.tidewater.postgres.read.VisibleTransactions;
 import io.tidewater.postgres.rows.UnfitValueException;
@@ -39,18 +41,23 @@ final class RowCheck {
     /** For each table. It ends a lookup that no file's bounds can narrow. */
     private static final Duration SCAN_BUDGET = Duration.ofSeconds(3);
 
+    private record Seat(Standby standby, OwnerSession session) {}
+
     private final Environment environment;
     private final SourceAuditor.Mirror mirror;
     private final Copier.Requests requests;
 
     private final LongAdder comparedRows;
     private final Misses misses;
+    private final StandbyChoice standbys;
+    private Optional<Seat> seat = Optional.empty();
     private long checkedThrough;
     private long deadlineNanos;
     private long waitedNanos;
 
     RowCheck(
             Environment environment,
+            StandbyChoice standbys,
             SourceAuditor.Mirror mirror,
             Copier.Requests requests,
             LongAdder comparedRows,
@@ -58,6 +65,7 @@ final class RowCheck {
         this.environment = environment;
 
         this.misses = misses;
+        this.standbys = standbys;
         this.mirror = mirror;
         this.requests = requests;
         this.comparedRows = comparedRows;
@@ -89,12 +97,17 @@ final class RowCheck {
             return List.of();
         }
         List<RowSample> samples = new ArrayList<>();
-        for (MirroredTable table : withoutWriters(link, due)) {
+        List<MirroredTable> quiet = withoutWriters(link, due);
+        Optional<OwnerSession> standby = standbyAsOf(link);
+        for (MirroredTable table : quiet) {
             if (before.tables().contains(table.schema())) {
                 attempt(table, () -> {
-                    var sample = new RowSample(table, before, environment.random(), this::checkBudget);
-                    sample.take(session, Leaf.of(link, table.source().leaves()));
-                    samples.add(sample);
+                    List<Leaf> leaves = Leaf.of(link, table.source().leaves());
+                    try {
+                        samples.add(sample(table, before, standby.orElse(session), leaves));
+                    } catch (Standby.Unusable _) {
+                        samples.add(sample(table, before, session, leaves));
+                    }
                 });
             }
         }
@@ -111,6 +124,32 @@ final class RowCheck {
                     misses.compared(sample.table);
                 })));
         return findings;
+    }
+
+    private RowSample sample(MirroredTable table, Snapshot before, OwnerSession session, List<Leaf> leaves) {
+        var sample = new RowSample(table, before, environment.random(), this::checkBudget);
+        sample.take(session, leaves);
+        return sample;
+    }
+
+    /** One that has replayed all that the primary has now. */
+    private Optional<OwnerSession> standbyAsOf(SourceConnection primary) {
+        long start = environment.nanoTime();
+        try {
+            return standbys.await().map(standby -> {
+                if (seat.filter(it -> it.standby().equals(standby)).isEmpty()) {
+                    seat = Optional.of(new Seat(standby, OwnerSession.on(standby, SourceAuditor.LIMITS)));
+                }
+                long endOfLog = VisibleTransactions.of(primary).endOfLog();
+                requests.tick();
+                standby.awaitReplay(endOfLog);
+                return seat.orElseThrow().session();
+            });
+        } catch (Standby.Unusable _) {
+            return Optional.empty();
+        } finally {
+            waitedNanos += environment.nanoTime() - start;
+        }
     }
 
     /** Those whose present {@link OpenWriters} end soon. The others are left for their next turn. */

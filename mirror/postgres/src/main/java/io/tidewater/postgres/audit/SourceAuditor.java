@@ -14,6 +14,7 @@ import io.tidewater.postgres.copy.Copier;
 import io.tidewater.postgres.install.Exclusions;
 import io.tidewater.postgres.install.Receipts;
 import io.tidewater.postgres.read.OwnerSession;
+import io.tidewater.postgres.read.StandbyChoice;
 import io.tidewater.postgres.read.VisibleTransactions;
 import io.tidewater.postgres.schema.MirrorCatalog;
 import io.tidewater.postgres.schema.MirroredTable;
@@ -50,7 +51,7 @@ public final class SourceAuditor implements AutoCloseable {
     /** Each kind of comparison works for at most about one part in so many of the time. */
     private static final int REST_PER_WORK = 50;
 
-    private static final String LIMITS = "SET lock_timeout = '100ms'; SET statement_timeout = '2s'";
+    static final String LIMITS = "SET lock_timeout = '100ms'; SET statement_timeout = '2s'";
 
     /** The mirror in the store. Any thread may use it. */
     public interface Mirror {
@@ -108,6 +109,7 @@ public final class SourceAuditor implements AutoCloseable {
     public SourceAuditor(
             ClusterConfig config,
             SourceDatabase database,
+            StandbyChoice standbys,
             Receipts receipts,
             MirrorCatalog catalog,
             Copier.Requests requests,
@@ -123,11 +125,11 @@ public final class SourceAuditor implements AutoCloseable {
         this.links = new SourceConnections(database);
         this.schedule = new AuditSchedule(catalog, config.get(Settings.SOURCE_AUDIT_PERIOD));
         this.rechecks = Stream.of(Recheck.Scope.values())
-                .map(scope -> new Recheck(scope, config, database, catalog, requests, mirror))
+                .map(scope -> new Recheck(scope, config, database, standbys, catalog, requests, mirror))
                 .toList();
         this.receipts = receipts;
         this.unseenDdl = new UnseenDdl(environment, catalog, receipts, requests, queue, this::repairUnseen);
-        this.rowCheck = new RowCheck(environment, mirror, requests, comparedRows, misses);
+        this.rowCheck = new RowCheck(environment, standbys, mirror, requests, comparedRows, misses);
         this.dueNanos = environment.nanoTime()
                 + Comparators.min(interval, CATALOG_INTERVAL).toNanos();
         this.rowsDueNanos = environment.nanoTime() + interval.toNanos();

@@ -7,10 +7,13 @@ import io.tidewater.base.Settings;
 import io.tidewater.capture.disk.LocalStore;
 import io.tidewater.postgres.connection.SourceDatabase;
 import io.tidewater.postgres.read.PageRange;
+import io.tidewater.postgres.read.StandbyChoice;
 import io.tidewater.postgres.rows.MirrorWriter;
 import io.tidewater.postgres.rows.RowLimit;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 
@@ -18,6 +21,7 @@ import java.util.concurrent.atomic.LongAdder;
 final class CopyResources implements AutoCloseable {
     private static final int PIECES_PER_SECOND = 4;
     private static final int ROWS_PER_PAGE = 200;
+    private static final int TABLES_PER_SNAPSHOT = 64;
 
     final Environment environment;
     final MirrorWriter mirrorWriter;
@@ -27,6 +31,11 @@ final class CopyResources implements AutoCloseable {
     final Surveyor surveyor;
     final CopyReaders readers;
     final LockTurns turns;
+    final StandbyChoice standbys;
+
+    /** The oids of the tables that a standby has failed to give. */
+    final Set<Long> onPrimary = new HashSet<>();
+
     final LocalStore keys;
     final RateLimiter rowsPerSecond;
     final LongAdder copiedRows;
@@ -36,12 +45,16 @@ final class CopyResources implements AutoCloseable {
     /** A low rate makes pieces small, so that they come evenly and tables can take turns. */
     final long pagesPerPiece;
 
+    /** How far the stream has come for tables of one piece. See {@link Copier#step}. */
+    long pacedThrough;
+
     private final Path folder;
     private final AtomicLong files = new AtomicLong();
 
     CopyResources(
             NodeContext context,
             SourceDatabase database,
+            StandbyChoice standbys,
             MirrorWriter mirrorWriter,
             Copier.Requests requests,
             Copier.Published published,
@@ -56,9 +69,10 @@ final class CopyResources implements AutoCloseable {
         this.rowLimit = RowLimit.of(context.config());
         this.workers = Math.toIntExact(context.get(Settings.SOURCE_COPY_WORKERS));
         this.folder = context.self().dataDir();
-        this.surveyor = new Surveyor(database);
+        this.surveyor = new Surveyor(database, standbys, requests::tick, TABLES_PER_SNAPSHOT);
+        this.standbys = standbys;
         this.readers = new CopyReaders(database, workers);
-        this.turns = new LockTurns(database);
+        this.turns = new LockTurns(database, standbys, requests::tick);
         this.keys = LocalStore.temporary(folder.resolve("copied-keys"));
         this.rowsPerSecond = RateLimiter.create((double) rate);
         this.pagesPerPiece = Math.clamp(rate / PIECES_PER_SECOND / ROWS_PER_PAGE, 1, PageRange.USUAL_PAGES);

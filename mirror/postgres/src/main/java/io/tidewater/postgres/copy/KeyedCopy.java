@@ -337,7 +337,9 @@ final class KeyedCopy extends TableCopy {
     private void settle(MirroredTable table, VisibleTransactions snapshot, byte[] row, int offset) {
         ByteOutput owedKey = key.of(row, offset);
         GivenKeys.Owed owed = given.owed(owedKey);
-        if (owed.movedBy().stream().allMatch(snapshot::sees)) { // Or else this is another row that had the key before.
+        // Or else this may be another row that had the key before. A piece sees all that its survey saw.
+        if (owed.movedBy().stream()
+                .allMatch(mover -> snapshot.sees(mover) || (surveyed != null && surveyed.sees(mover)))) {
             byte[] whole = owed.updates().completedFrom(table.schema(), RowParts.values(table.schema(), row, offset));
             give(table, Operation.INSERT, whole, 0, whole.length);
             given.set(owedKey, GivenKeys.State.PRESENT);

@@ -118,7 +118,8 @@ final class KeylessCopy extends TableCopy {
                         .read(visit, piece.range.condition() + " AND " + isOld, piece::add));
         // A delete must not overtake a piece that still has its row.
         VisibleTransactions seenByAll = floors.isEmpty() ? floor : floors.element();
-        boolean worked = passHeld(held, change -> seenByAll.sees(change.transaction()), change -> give(table, change));
+        boolean worked = passHeld(
+                held, change -> seenByAll.sees(change.transaction(), change.commit()), change -> give(table, change));
         try (Piece piece = sweep.poll(streamedThrough)) {
             if (piece != null) {
                 floors.remove();
@@ -175,7 +176,7 @@ final class KeylessCopy extends TableCopy {
     /** The deletes that the snapshot sees go before its rows, of which they mean none. */
     private void sortHeld(MirroredTable table, VisibleTransactions snapshot) {
         passHeld(held, change -> change.commit() < snapshot.endOfLog(), change -> {
-            if (!snapshot.sees(change.transaction())) {
+            if (!snapshot.sees(change.transaction(), change.commit())) {
                 unseen.add(change);
             } else if (change.operation() == Operation.DELETE && started) {
                 give(table, change);

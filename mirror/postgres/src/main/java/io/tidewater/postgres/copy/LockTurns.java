@@ -1,6 +1,7 @@
 package io.tidewater.postgres.copy;
 
 import io.tidewater.postgres.connection.SourceDatabase;
+import io.tidewater.postgres.read.StandbyChoice;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
@@ -23,8 +24,8 @@ final class LockTurns implements AutoCloseable {
     /** By a table's oid. */
     private final Map<Long, Integer> failures = new ConcurrentHashMap<>();
 
-    LockTurns(SourceDatabase database) {
-        this.surveyor = new Surveyor(database);
+    LockTurns(SourceDatabase database, StandbyChoice standbys, Runnable tick) {
+        this.surveyor = new Surveyor(database, standbys, tick, 1);
         this.readers = new CopyReaders(database, 1);
     }
 

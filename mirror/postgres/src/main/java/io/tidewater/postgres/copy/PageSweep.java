@@ -10,6 +10,7 @@ import io.tidewater.postgres.read.Leaf;
 import io.tidewater.postgres.read.OwnerSession;
 import io.tidewater.postgres.read.PageRange;
 import io.tidewater.postgres.read.SourceTableReader;
+import io.tidewater.postgres.read.Standby;
 import io.tidewater.postgres.read.VisibleTransactions;
 import io.tidewater.postgres.schema.SourceTable;
 import java.time.Duration;
@@ -23,6 +24,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +32,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * One pass over a table's pages. It surveys the table, has pieces read ahead, and gives them out in order, each once
  * the stream has brought every commit that its snapshot sees.
+ *
+ * <p>All pieces come from one server. A standby can show a commit before the primary does, so a change of server takes a
+ * new survey, which waits for the table's writers.
  */
 final class PageSweep implements AutoCloseable {
     private static final Duration LOCK_PATIENCE = Duration.ofMillis(200);
@@ -75,6 +80,8 @@ final class PageSweep implements AutoCloseable {
     private final SourceTable table;
     private final Set<Long> only;
     private final Place start;
+    private final boolean oneSnapshot;
+    private final boolean mayUseStandby;
     private @Nullable Iterator<PageRange> ranges;
     private long pages;
     private long pagesLeft;
@@ -95,6 +102,8 @@ final class PageSweep implements AutoCloseable {
             long pagesPerPiece,
             boolean oneSnapshot) {
         this.only = only;
+        this.oneSnapshot = oneSnapshot;
+        this.mayUseStandby = !resources.onPrimary.contains(table.oid());
         this.resources = resources;
         this.renewedNanos = resources.environment.nanoTime();
         this.table = table;
@@ -102,7 +111,8 @@ final class PageSweep implements AutoCloseable {
         this.pagesPerPiece = pagesPerPiece;
         this.queuePatience = resources.turns.patienceFor(table.oid());
         this.surveyor = queuePatience.isPresent() ? resources.turns.surveyor : resources.surveyor;
-        this.survey = surveyor.survey(table, oneSnapshot, queuePatience.orElse(LOCK_PATIENCE));
+        this.survey = surveyor.survey(
+                table, new Surveyor.Terms(oneSnapshot, mayUseStandby, queuePatience.orElse(LOCK_PATIENCE)));
         var _ = survey.thenRun(resources.requests::tick);
     }
 
@@ -150,6 +160,7 @@ final class PageSweep implements AutoCloseable {
             Optional<String> shared = survey.join().shared().map(Surveyor.Shared::name);
             // Labels and names are printed as they are now, whatever the snapshot, so their notices must come first.
             boolean isSpelled = !table.spellings().isEmpty();
+            var begun = new AtomicReference<Piece>();
             CompletableFuture<Piece> read = visit(range.leaf(), shared, visit -> {
                 SourceTableReader.requireFit(visit, table, range.leaf(), range.condition(), resources.rowLimit);
                 var piece = new Piece(
@@ -157,16 +168,16 @@ final class PageSweep implements AutoCloseable {
                         range,
                         shared.isPresent() ? survey.join().snapshot() : visit.snapshot(),
                         resources.newFile());
-                try {
-                    filler.fill(visit, piece, isLast);
-                    if (isSpelled) {
-                        piece.due = visit.endOfLog();
-                    }
-                } catch (RuntimeException e) {
-                    piece.close();
-                    throw e;
+                begun.set(piece);
+                filler.fill(visit, piece, isLast);
+                if (isSpelled) {
+                    piece.due = visit.endOfLog();
                 }
                 return piece;
+            });
+            var _ = read.exceptionally(_ -> {
+                Optional.ofNullable(begun.get()).ifPresent(Piece::close);
+                return null;
             });
             if (shared.isEmpty() || isSpelled) {
                 var _ = read.thenRun(resources.requests::tick);
@@ -178,13 +189,18 @@ final class PageSweep implements AutoCloseable {
     private CompletableFuture<Piece> visit(
             Leaf leaf, Optional<String> shared, Function<OwnerSession.Visit, Piece> work) {
         Duration first = shared.isPresent() ? SHARED_LOCK_PATIENCE : LOCK_PATIENCE;
+        Optional<Standby> standby = survey.join().standby();
         return resources
                 .readers
-                .submit(() -> closed, session -> session.visit(leaf, shared, first, work))
+                .submit(standby, () -> closed, session -> {
+                    standby.ifPresent(
+                            it -> it.awaitReplay(survey.join().snapshot().endOfLog()));
+                    return session.visit(leaf, shared, first, work);
+                })
                 .exceptionallyCompose(failure -> queuePatience
                         .filter(_ -> failure.getCause() instanceof DatabaseException e && e.isLockFailure())
                         .map(patience -> resources.turns.readers.submit(
-                                () -> closed, session -> session.visit(leaf, shared, patience, work)))
+                                standby, () -> closed, session -> session.visit(leaf, shared, patience, work)))
                         .orElseGet(() -> CompletableFuture.failedFuture(failure)));
     }
 
@@ -195,7 +211,8 @@ final class PageSweep implements AutoCloseable {
             return null;
         }
         Piece piece = resultOf(ahead.element());
-        if (streamedThrough < piece.due || (piece.rows() > 0 && !resources.rowsPerSecond.tryAcquire(piece.rows()))) {
+        if (paced(streamedThrough) < piece.due
+                || (piece.rows() > 0 && !resources.rowsPerSecond.tryAcquire(piece.rows()))) {
             return null;
         }
         pagesLeft -= piece.range.pages();
@@ -206,7 +223,25 @@ final class PageSweep implements AutoCloseable {
         return ranges != null
                 && !ranges.hasNext()
                 && ahead.isEmpty()
-                && streamedThrough >= survey.join().snapshot().endOfLog();
+                && paced(streamedThrough) >= survey.join().snapshot().endOfLog();
+    }
+
+    private long paced(long streamedThrough) {
+        return pages <= pagesPerPiece ? Math.min(streamedThrough, resources.pacedThrough) : streamedThrough;
+    }
+
+    /** Whether it has much left to read from the primary, though a standby would serve. */
+    boolean shouldMoveToStandby() {
+        return mayUseStandby
+                && !oneSnapshot
+                && ranges != null
+                && ranges.hasNext()
+                && survey.join().standby().isEmpty()
+                && resources.standbys.atHand().isPresent();
+    }
+
+    boolean hasOneSnapshot() {
+        return oneSnapshot;
     }
 
     int piecesAhead() {

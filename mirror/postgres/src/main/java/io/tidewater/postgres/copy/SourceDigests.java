@@ -15,6 +15,7 @@ import io.tidewater.postgres.read.OwnerSession;
 import io.tidewater.postgres.read.PageRange;
 import io.tidewater.postgres.read.SlotSnapshot;
 import io.tidewater.postgres.read.SourceTableReader;
+import io.tidewater.postgres.read.Standby;
 import io.tidewater.postgres.read.TableChanged;
 import io.tidewater.postgres.read.VisibleTransactions;
 import io.tidewater.postgres.schema.MirroredTable;
@@ -48,8 +49,15 @@ public final class SourceDigests implements AutoCloseable {
     private final SourceConnection link;
     private final long endOfLog;
     private final String snapshot;
+    private final Optional<Standby> standby;
 
-    private SourceDigests(ClusterConfig config, SourceDatabase database, SourceConnection link, long endOfLog) {
+    private SourceDigests(
+            ClusterConfig config,
+            SourceDatabase database,
+            SourceConnection link,
+            long endOfLog,
+            Optional<Standby> standby) {
+        this.standby = standby;
         this.config = config;
         this.database = database;
         this.link = link;
@@ -67,10 +75,25 @@ public final class SourceDigests implements AutoCloseable {
     public static SourceDigests take(ClusterConfig config, SourceConnections links) {
         SourceConnection link = links.connect();
         try {
-            return new SourceDigests(config, links.database(), link, SlotSnapshot.begin(link, links));
+            return new SourceDigests(config, links.database(), link, SlotSnapshot.begin(link, links), Optional.empty());
         } catch (RuntimeException e) {
             link.close();
             throw e;
+        }
+    }
+
+    /** The same on a standby, which needs no slot and waits for no transaction. Empty if its replay never pauses. */
+    public static Optional<SourceDigests> take(ClusterConfig config, SourceDatabase primary, Standby standby) {
+        SourceConnection link = standby.connect();
+        Optional<SourceDigests> taken = Optional.empty();
+        try {
+            taken = standby.tryExactSnapshot(link)
+                    .map(exact -> new SourceDigests(config, primary, link, exact.endOfLog(), Optional.of(standby)));
+            return taken;
+        } finally {
+            if (taken.isEmpty()) {
+                link.close();
+            }
         }
     }
 
@@ -92,8 +115,13 @@ public final class SourceDigests implements AutoCloseable {
                     MirroredTable table = MirroredTable.create(0, source, false, textColumns(source, mirrored));
                     List<CompletableFuture<Long>> counts = Leaf.of(link, source.leaves()).stream()
                             .filter(_ -> !MaterializedViews.isUnpopulated(table.schema()))
-                            .map(leaf -> readers.submit(session -> session.visit(
-                                    leaf, Optional.of(snapshot), Duration.ZERO, SourceTableReader::countAsUser)))
+                            .map(leaf -> readers.submit(
+                                    standby,
+                                    session -> session.visit(
+                                            leaf,
+                                            Optional.of(snapshot),
+                                            Duration.ZERO,
+                                            SourceTableReader::countAsUser)))
                             .toList();
                     long hash = digest(readers, table).hash();
                     digests.put(
@@ -209,8 +237,10 @@ public final class SourceDigests implements AutoCloseable {
             CopyReaders readers, SourceTable table, BiFunction<OwnerSession.Visit, PageRange, T> read) {
         List<CompletableFuture<T>> parts = Leaf.of(link, table.leaves()).stream()
                 .flatMap(leaf -> Streams.stream(leaf.ranges(0, PAGES_PER_QUERY)))
-                .map(range -> readers.submit(session -> session.visit(
-                        range.leaf(), Optional.of(snapshot), Duration.ZERO, visit -> read.apply(visit, range))))
+                .map(range -> readers.submit(
+                        standby,
+                        session -> session.visit(
+                                range.leaf(), Optional.of(snapshot), Duration.ZERO, visit -> read.apply(visit, range))))
                 .toList();
         return parts.stream().map(PageSweep::resultOf);
     }

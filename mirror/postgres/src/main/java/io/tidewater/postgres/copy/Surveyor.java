@@ -8,22 +8,37 @@ import io.tidewater.postgres.connection.SourceDatabase;
 import io.tidewater.postgres.install.LockQueue;
 import io.tidewater.postgres.read.Leaf;
 import io.tidewater.postgres.read.OpenWriters;
+import io.tidewater.postgres.read.Standby;
+import io.tidewater.postgres.read.StandbyChoice;
 import io.tidewater.postgres.read.TableChanged;
 import io.tidewater.postgres.read.VisibleTransactions;
 import io.tidewater.postgres.schema.SourceTable;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.Executors;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 
-/** Measures tables for their copies, on a thread of its own that no table keeps waiting. */
+/**
+ * Measures tables for their copies, on a thread of its own that no table keeps waiting. Tables that are asked for together
+ * share a look at the locks and a snapshot.
+ */
 final class Surveyor implements AutoCloseable {
     private static final long FIRST_POLL_MILLIS = 5;
     private static final long LONGEST_POLL_MILLIS = 200;
@@ -44,11 +59,21 @@ final class Surveyor implements AutoCloseable {
      * A table at a snapshot that was taken after its {@link OpenWriters} had ended.
      *
      * @param shared that snapshot, if it was to be kept
+     * @param standby where to read, once that has replayed as far as the snapshot's end of the log
      */
-    record Survey(VisibleTransactions snapshot, List<Leaf> leaves, Optional<Shared> shared) {}
+    record Survey(
+            VisibleTransactions snapshot, List<Leaf> leaves, Optional<Shared> shared, Optional<Standby> standby) {}
 
-    /** A snapshot that lasts until it is {@linkplain #release released}, or for a minute after it was last {@linkplain #renew renewed}. */
-    record Shared(String name, SourceConnection holder) {}
+    /**
+     * A snapshot that lasts until all its users have {@linkplain #release released} it, or for a minute after it was last
+     * {@linkplain #renew renewed}.
+     */
+    record Shared(String name, SourceConnection holder, Optional<Standby> standby, AtomicInteger users) {}
+
+    /** @param patience for each lock, for which all other surveys wait too */
+    record Terms(boolean keepsSnapshot, boolean mayUseStandby, Duration patience) {}
+
+    private record Request(SourceTable table, Terms terms, CompletableFuture<Survey> result) {}
 
     /** The table must join the publication first, which another transaction has locked. */
     static final class Unpublished extends RuntimeException {
@@ -63,10 +88,18 @@ final class Surveyor implements AutoCloseable {
     private final ScheduledExecutorService thread = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().daemon().name("postgres-survey").factory());
     private final Deque<SourceConnection> idle = new ArrayDeque<>();
-    private int keptSnapshots;
+    private final Map<Standby, Deque<SourceConnection>> idleOnStandby = new ConcurrentHashMap<>();
+    private final BlockingQueue<Request> requests = new LinkedBlockingQueue<>();
+    private final StandbyChoice standbys;
+    private final Runnable tick;
+    private final int tablesPerSnapshot;
+    private final Set<SourceConnection> holders = ConcurrentHashMap.newKeySet();
 
-    Surveyor(SourceDatabase database) {
+    Surveyor(SourceDatabase database, StandbyChoice standbys, Runnable tick, int tablesPerSnapshot) {
         this.links = new SourceConnections(database);
+        this.standbys = standbys;
+        this.tick = tick;
+        this.tablesPerSnapshot = tablesPerSnapshot;
     }
 
     /** In pages, by the oid of a table or partition. It may lack some. */
@@ -81,26 +114,103 @@ final class Surveyor implements AutoCloseable {
                 thread);
     }
 
-    /**
-     * Cancelling the result ends the wait for the table's writers.
-     *
-     * @param patience for each lock, for which all other surveys wait too
-     */
-    CompletableFuture<Survey> survey(SourceTable table, boolean keepSnapshot, Duration patience) {
-        var result = new CompletableFuture<Survey>();
-        afterWriters(table, result, () -> survey(table, keepSnapshot, patience, result));
-        return result;
+    /** Cancelling the result ends the wait for the table's writers. */
+    CompletableFuture<Survey> survey(SourceTable table, Terms terms) {
+        var request = new Request(table, terms, new CompletableFuture<>());
+        requests.add(request);
+        thread.execute(this::surveyRequested);
+        return request.result();
     }
 
-    private void survey(SourceTable table, boolean keepSnapshot, Duration patience, CompletableFuture<Survey> result) {
-        if (keepSnapshot && keptSnapshots >= MAX_KEPT_SNAPSHOTS) {
-            later(FIRST_POLL_MILLIS, result, () -> survey(table, true, patience, result));
+    private void surveyRequested() {
+
+        List<Request> some = new ArrayList<>();
+        requests.drainTo(some, tablesPerSnapshot);
+        attempt(some, this::admit);
+    }
+
+    /** A table that has writers or is not published goes its own way. */
+    private void admit(List<Request> some) {
+        List<Long> leaves =
+                some.stream().flatMap(it -> it.table().leaves().stream()).toList();
+        Set<Long> unready = new HashSet<>(unpublished(leaves));
+        unready.addAll(OpenWriters.among(link(), leaves));
+        Map<Terms, List<Request>> ready = new LinkedHashMap<>();
+        for (Request request : some) {
+            if (request.table().leaves().stream().anyMatch(unready::contains)) {
+                afterWriters(request.table(), request.result(), () -> survey(List.of(request)));
+            } else {
+                ready.computeIfAbsent(request.terms(), _ -> new ArrayList<>()).add(request);
+            }
+        }
+        ready.values().forEach(alike -> attempt(alike, this::survey));
+    }
+
+    private static void attempt(List<Request> some, Consumer<List<Request>> step) {
+        List<Request> wanted = some.stream().filter(it -> !it.result().isDone()).toList();
+        try {
+            if (!wanted.isEmpty()) {
+                step.accept(wanted);
+            }
+        } catch (Throwable e) {
+            wanted.forEach(it -> it.result().completeExceptionally(e));
+        }
+    }
+
+    /** @param alike on the same terms */
+    private void survey(List<Request> alike) {
+        Terms terms = alike.getFirst().terms();
+        if (terms.keepsSnapshot() && holders.size() >= MAX_KEPT_SNAPSHOTS) {
+            var _ = thread.schedule(() -> attempt(alike, this::survey), FIRST_POLL_MILLIS, TimeUnit.MILLISECONDS);
             return;
         }
-        Survey survey = measure(table, keepSnapshot, patience);
-        if (!result.complete(survey)) {
-            release(survey);
+        Optional<Standby> standby = terms.mayUseStandby() ? standbys.await() : Optional.empty();
+        if (terms.keepsSnapshot() && standby.isPresent() && surveysOn(standby.get(), alike)) {
+            return;
         }
+        SourceConnection link = link();
+        idle.remove(link);
+        link.run("BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY");
+        measure(
+                alike,
+                link,
+                Optional.empty(),
+                VisibleTransactions.of(link),
+                standby.filter(_ -> !terms.keepsSnapshot()));
+    }
+
+    /** A snapshot that is kept must be the standby's own, and so must the sizes, which have to cover all that it sees. */
+    private boolean surveysOn(Standby standby, List<Request> alike) {
+        // A standby's catalog lacks the numbers of commands, which are part of a description.
+        link().run("BEGIN READ ONLY; " + limits(alike));
+        try {
+            for (Request request : alike) {
+                var _ = leavesOf(request, link(), true);
+            }
+        } finally {
+            link().run("ROLLBACK");
+        }
+        long endOfLog = VisibleTransactions.of(link()).endOfLog();
+        tick.run();
+        standby.awaitReplay(endOfLog);
+        SourceConnection link = idleOn(Optional.of(standby)).isEmpty()
+                ? standby.connect()
+                : idleOn(Optional.of(standby)).remove();
+        Optional<VisibleTransactions> snapshot = standby.tryExactSnapshot(link);
+        if (snapshot.isEmpty()) {
+            idleOn(Optional.of(standby)).add(link);
+            return false;
+        }
+        return standby.guarded(() -> {
+            measure(alike, link, Optional.of(standby), snapshot.get(), Optional.of(standby));
+            return true;
+        });
+    }
+
+    private Deque<SourceConnection> idleOn(Optional<Standby> standby) {
+        idleOnStandby.keySet().removeIf(Standby::isClosed);
+        return standby.map(it -> idleOnStandby.computeIfAbsent(it, _ -> new ConcurrentLinkedDeque<>()))
+                .orElse(idle);
     }
 
     /** Checks the description as a survey does, but measures nothing, which would take the table's lock. */
@@ -129,11 +239,16 @@ final class Surveyor implements AutoCloseable {
         }
     }
 
+    private List<Long> unpublished(List<Long> leaves) {
+        return link().query(
+                        "SELECT leaf FROM unnest(?::bigint[]) leaf WHERE NOT @mirror@.is_published(leaf::oid) AND NOT @mirror@.is_materialized(leaf::oid)",
+                        row -> row.getLong(1),
+                        Longs.toArray(leaves));
+    }
+
     private void afterWriters(SourceTable table, CompletableFuture<?> result, Runnable then) {
         later(0, result, () -> {
-            if (link().test(
-                            "SELECT bool_or(NOT @mirror@.is_published(leaf::oid) AND NOT @mirror@.is_materialized(leaf::oid)) FROM unnest(?::bigint[]) leaf",
-                            Longs.toArray(table.leaves()))) {
+            if (!unpublished(table.leaves()).isEmpty()) {
                 throw LockQueue.ofPublication(link())
                         .<RuntimeException>map(Unpublished::new)
                         .filter(_ -> link().test(
@@ -171,28 +286,64 @@ final class Surveyor implements AutoCloseable {
         }
     }
 
-    private Survey measure(SourceTable table, boolean keepSnapshot, Duration patience) {
-        SourceConnection link = link();
-        boolean kept = false;
+    /**
+     * @param link in the snapshot's transaction, which ends with its last user
+     * @param here the link's server
+     * @param pieces the server that is to be read
+     */
+    private void measure(
+            List<Request> alike,
+            SourceConnection link,
+            Optional<Standby> here,
+            VisibleTransactions snapshot,
+            Optional<Standby> pieces) {
+        Terms terms = alike.getFirst().terms();
+        var shared = new Shared(
+                terms.keepsSnapshot() ? VisibleTransactions.export(link) : "", link, here, new AtomicInteger(1));
+        holders.add(link);
         try {
-            link.run(
-                    "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; SET LOCAL idle_in_transaction_session_timeout = '60s'");
-            VisibleTransactions snapshot = VisibleTransactions.of(link);
-            Optional<Shared> shared =
-                    keepSnapshot ? Optional.of(new Shared(VisibleTransactions.export(link), link)) : Optional.empty();
-            link.run("SET LOCAL lock_timeout = %d; SAVEPOINT unlocked".formatted(patience.toMillis()));
-            requireDescription(link, table);
-            var survey = new Survey(snapshot, Leaf.of(link, table.leaves()), shared);
-            link.run("ROLLBACK TO unlocked");
-            kept = keepSnapshot;
-            return survey;
-        } finally {
-            if (kept) {
-                idle.remove(link);
-                keptSnapshots++;
-            } else {
-                link.run("ROLLBACK");
+            link.run(limits(alike));
+            for (Request request : alike) {
+                Optional<List<Leaf>> leaves = leavesOf(request, link, here.isEmpty());
+                if (leaves.isPresent()
+                        && request.result()
+                                .complete(new Survey(
+                                        snapshot,
+                                        leaves.get(),
+                                        Optional.of(shared).filter(_ -> terms.keepsSnapshot()),
+                                        pieces))
+                        && terms.keepsSnapshot()) {
+                    shared.users().incrementAndGet();
+                }
             }
+        } finally {
+            leave(shared);
+        }
+    }
+
+    private static String limits(List<Request> alike) {
+        return "SET LOCAL idle_in_transaction_session_timeout = '60s'; SET LOCAL lock_timeout = %d; SAVEPOINT unlocked"
+                .formatted(alike.getFirst().terms().patience().toMillis());
+    }
+
+    /** Empty if the request has failed or was cancelled. */
+    private static Optional<List<Leaf>> leavesOf(Request request, SourceConnection link, boolean checksDescription) {
+        if (request.result().isDone()) {
+            return Optional.empty();
+        }
+        try {
+            if (checksDescription) {
+                requireDescription(link, request.table());
+            }
+            return Optional.of(Leaf.of(link, request.table().leaves()));
+        } catch (TableChanged | DatabaseException e) {
+            if (e instanceof DatabaseException failure && !failure.isLockFailure()) {
+                throw e;
+            }
+            request.result().completeExceptionally(e);
+            return Optional.empty();
+        } finally {
+            link.run("ROLLBACK TO unlocked");
         }
     }
 
@@ -202,17 +353,19 @@ final class Surveyor implements AutoCloseable {
     }
 
     void release(Survey survey) {
-        survey.shared()
-                .map(Shared::holder)
-                .ifPresent(holder -> thread.execute(() -> {
-                    keptSnapshots--;
-                    try {
-                        holder.run("ROLLBACK");
-                        idle.add(holder);
-                    } catch (DatabaseException _) {
-                        holder.close();
-                    }
-                }));
+        survey.shared().ifPresent(shared -> thread.execute(() -> leave(shared)));
+    }
+
+    private void leave(Shared shared) {
+        if (shared.users().decrementAndGet() == 0) {
+            holders.remove(shared.holder());
+            try {
+                shared.holder().run("ROLLBACK");
+                idleOn(shared.standby()).add(shared.holder());
+            } catch (DatabaseException _) {
+                shared.holder().close();
+            }
+        }
     }
 
     private void later(long millis, CompletableFuture<?> result, Runnable step) {
@@ -243,5 +396,7 @@ final class Surveyor implements AutoCloseable {
     public void close() {
         thread.shutdownNow();
         links.close();
+        holders.forEach(SourceConnection::close);
+        idleOnStandby.values().forEach(some -> some.forEach(SourceConnection::close));
     }
 }

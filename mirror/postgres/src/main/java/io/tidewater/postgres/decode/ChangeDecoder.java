@@ -49,6 +49,7 @@ public final class ChangeDecoder {
     private final FactWriter facts;
     private final LookAhead lookAhead;
     private final SourceValues sourceValues;
+    private final ReplacedValues replacedValues;
     private final RowSearch search;
     private final IndexingBudget budget;
     private final String noticePrefix;
@@ -90,6 +91,7 @@ public final class ChangeDecoder {
             FactWriter facts,
             LookAhead lookAhead,
             SourceValues sourceValues,
+            ReplacedValues replacedValues,
             RowSearch search,
             IndexingBudget budget,
             RowLimit limit,
@@ -105,6 +107,7 @@ public final class ChangeDecoder {
         this.lookAhead = lookAhead;
         this.limit = limit;
         this.sourceValues = sourceValues;
+        this.replacedValues = replacedValues;
         this.search = search;
         this.budget = budget;
         this.scratch = new RowEvents.Scratch(limit);
@@ -186,6 +189,7 @@ public final class ChangeDecoder {
         alreadyPublished = published;
         replicated = false;
         sourceValues.begin(commitStart);
+        replacedValues.begin(commitStart);
     }
 
     public void take(char type, Message message) {
@@ -365,8 +369,12 @@ public final class ChangeDecoder {
         }
         if (isDiverted || values.knows(table, update)) {
             return true;
-        } else if (!values.tracks(table)) {
+        } else if (!values.tracks(table) && (lookAhead.isReplaying() || !mirrorWriter.trackFromHere(table))) {
             isDiverted = copier.wouldLoseMuch() && copier.hold(table, OmittedValues.WHY_NEEDED);
+            return true;
+        }
+        waits.ifPatient(() -> replacedValues.note(table, router.leaf, update, () -> upcomingKeys(table)));
+        if (values.knows(table, update)) {
             return true;
         }
         try (RowScan scan = values.lookUp(table, update, upcomingKeys(table))) {
@@ -433,7 +441,7 @@ public final class ChangeDecoder {
     }
 
     private List<byte[]> upcomingKeys(MirroredTable table) {
-        return lookAhead.formerKeys(table, relations, sourceValues::serves);
+        return lookAhead.formerKeys(table, relations, message -> sourceValues.serves(router.leaf, message));
     }
 
     private @Nullable RowEvents decoderOf(Long leaf, MirroredTable table) {

@@ -84,12 +84,17 @@ public final class SourceValues implements AutoCloseable {
         }
     }
 
-    /** Whether it has the values of this coming update. */
-    boolean serves(Message message) {
-        return readings.values().stream()
-                .anyMatch(it -> it.verdicts()
-                        .getOrDefault(message.array(), Optional.empty())
-                        .isPresent());
+    /** Whether it has the values of this coming update, or has yet to try and is likely to. */
+    boolean serves(long leaf, Message message) {
+        Reading reading = readings.get(leaf);
+        return reading != null
+                && (reading.verdicts().containsKey(message.array())
+                        ? reading.verdicts().get(message.array()).isPresent()
+                        : reading.bytes() > 0 && mayRead());
+    }
+
+    private boolean mayRead() {
+        return !lookAhead.isReplaying() && waitedNanos < patience.toNanos();
     }
 
     /** The whole new row, or nothing if only the mirror can tell. */
@@ -98,7 +103,7 @@ public final class SourceValues implements AutoCloseable {
         if (reading == null
                 || !reading.verdicts().containsKey(logged.message())
                 || !reading.schema().equals(table.schema())) {
-            if (lookAhead.isReplaying() || waitedNanos >= patience.toNanos()) {
+            if (!mayRead()) {
                 return Optional.empty();
             }
             if (readings.values().stream().mapToLong(Reading::bytes).sum() > MAX_KEPT_BYTES) {
@@ -122,7 +127,7 @@ public final class SourceValues implements AutoCloseable {
         boolean isAll = walk(table, logged, relations, wanted);
         Optional<PresentRows.Found> found;
         do { // A commit is in the log before it is visible.
-            found = source.read(table, logged.leaf(), wanted.keys);
+            found = source.read(table, logged.leaf(), wanted.keys, Optional.empty());
         } while (found.isPresent() && !found.get().snapshot().sees(logged.transaction()) && pauses(deadlineNanos));
         long dueNanos = environment.nanoTime() + (isAll ? PACE.toNanos() : 0);
         if (found.isEmpty() || !found.get().snapshot().sees(logged.transaction())) {

@@ -35,6 +35,15 @@ public record Trace(long history, long position, boolean isOfThisRun, String suc
         return link.one("SELECT coalesce(@mirror@.history() ->> 'server_start', '')", row -> row.getString(1));
     }
 
+    /**
+     * The same for a primary that capture follows and for its standbys. Two promotions may draw the same timeline, even at
+     * the same place, so a standby must also have replayed what capture left on that very primary.
+     */
+    public static String historyOf(SourceConnection replication) {
+        return replication.one("IDENTIFY_SYSTEM", row -> row.getString("systemid") + "/" + row.getString("timeline"))
+                + "/" + serverStart(replication);
+    }
+
     /** @param positionShift what {@code current_position()} is to add to this server's log */
     public static void leave(SourceConnection link, long history, long position, String succeeds, long positionShift) {
         link.update("""
@@ -73,15 +82,14 @@ public record Trace(long history, long position, boolean isOfThisRun, String suc
     }
 
     /** Writes a word that no copy of this server has so far, and which only its standbys get. */
-    public static String leaveProbe(SourceConnection link) {
+    public static String leaveProbe(SourceConnection link, String name) {
         String probe = link.environment().newId().toString();
-        link.update("SELECT @mirror@.keep('probe', to_jsonb(?::text))", probe);
+        link.update("SELECT @mirror@.keep(?::text, to_jsonb(?::text))", name, probe);
         return probe;
     }
 
-    public static boolean hasProbe(SourceConnection link, String probe) {
-        return link.one("SELECT @mirror@.probe() #>> '{}'", row -> row.getString(1))
-                .equals(probe);
+    public static boolean hasProbe(SourceConnection link, String name, String probe) {
+        return link.test("SELECT @mirror@.%s() #>> '{}' = ?".formatted(name), probe);
     }
 
     private static void add(SourceConnection link, String name, String value) {

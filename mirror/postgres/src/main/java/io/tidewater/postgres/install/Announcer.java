@@ -8,7 +8,10 @@ import io.tidewater.postgres.connection.DatabaseException;
 import io.tidewater.postgres.connection.SourceConnection;
 import io.tidewater.postgres.connection.SourceConnections;
 import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -34,6 +37,18 @@ public final class Announcer {
     private static final int MAX_QUEUED = 4;
 
     private static final Duration QUEUE_POLL = Duration.ofMillis(50);
+
+    private static final int FEW_TABLES = 20;
+
+    private static final String PLAIN_NEWCOMERS = """
+            SELECT oid::bigint FROM pg_class WHERE oid = ANY (?::bigint[]::oid[]) AND CASE WHEN relkind = 'r' AND NOT relispartition
+              AND NOT @mirror@.is_published(oid) THEN @mirror@.obstacle(oid) IS NULL END ORDER BY 1""";
+
+    /** Writers of these tables wait for its commit. So it waits for no lock itself, and soon begins no further table. */
+    private static final String JOIN = """
+            SELECT id FROM unnest(?::bigint[]) id WHERE CASE
+              WHEN clock_timestamp() > statement_timestamp() + '100 ms' THEN false
+              WHEN set_config('lock_timeout', '1ms', true) IS NOT NULL AND @mirror@.announce(id::oid)::text = '' THEN @mirror@.is_published(id::oid) END""";
 
     private static final Logger LOG = LoggerFactory.getLogger(Announcer.class);
 
@@ -75,13 +90,41 @@ public final class Announcer {
 
     public void announce(Collection<Long> tables) {
         for (List<Long> some : Iterables.partition(tables, TABLES_PER_COMMIT)) {
-            List<Long> prepared = some.stream()
+            List<Long> prepared = withoutJoined(some).stream()
                     .filter(table -> succeeds(table, Step.PREPARE, () -> prepare(link, table, false)))
                     .toList();
             if (!prepared.isEmpty()) {
                 describe(prepared, false);
             }
         }
+    }
+
+    /** Those that the mirror cannot have had rows of: neither published nor materialized. */
+    public List<Long> newcomers(Collection<Long> tables) {
+        return link.query(
+                "SELECT id FROM unnest(?::bigint[]) id WHERE NOT @mirror@.is_published(id::oid) AND NOT @mirror@.is_materialized(id::oid)",
+                row -> row.getLong(1),
+                Longs.toArray(tables));
+    }
+
+    /** Publishes and describes new plain tables in few commits, as far as their locks are free. Returns the others. */
+    private List<Long> withoutJoined(List<Long> tables) {
+        List<Long> rest = new ArrayList<>(tables);
+        Deque<Long> plain = new ArrayDeque<>(
+                tables.size() < FEW_TABLES
+                        ? List.of()
+                        : link.query(PLAIN_NEWCOMERS, row -> row.getLong(1), Longs.toArray(tables)));
+        while (!plain.isEmpty()) {
+            List<Long> joined = new ArrayList<>();
+            if (failureOf(() -> joined.addAll(link.query(JOIN, row -> row.getLong(1), Longs.toArray(plain))))
+                            .isPresent()
+                    || joined.isEmpty()) {
+                break;
+            }
+            plain.removeAll(joined);
+            rest.removeAll(joined);
+        }
+        return rest;
     }
 
     /** Tries the table whose turn it is, if any has been set aside. */

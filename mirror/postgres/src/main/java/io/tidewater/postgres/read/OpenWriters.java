@@ -13,7 +13,7 @@ import java.util.Set;
  */
 public final class OpenWriters {
     private static final String HOLDING_LOCKS = """
-            SELECT DISTINCT virtualtransaction FROM pg_locks
+            SELECT DISTINCT virtualtransaction, relation::bigint FROM pg_locks
             WHERE locktype = 'relation' AND relation = ANY (?::bigint[]::oid[]) AND granted
               AND database = (SELECT oid FROM pg_database WHERE datname = current_database())
               AND mode IN ('RowExclusiveLock', 'AccessExclusiveLock')
@@ -25,6 +25,11 @@ public final class OpenWriters {
     public OpenWriters(SourceConnection link, List<Long> leaves) {
         this.leaves = Longs.toArray(leaves);
         this.open = new HashSet<>(present(link));
+    }
+
+    /** Those of these leaves that have any now. */
+    public static Set<Long> among(SourceConnection link, List<Long> leaves) {
+        return Set.copyOf(link.query(HOLDING_LOCKS, row -> row.getLong(2), Longs.toArray(leaves)));
     }
 
     public boolean haveEnded(SourceConnection link) {

@@ -13,7 +13,9 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CancellationException;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.postgresql.copy.CopyOut;
@@ -28,6 +30,8 @@ public final class OwnerSession implements AutoCloseable {
     private static final String SETTINGS = """
             SET enable_seqscan = off; SET max_parallel_workers_per_gather = 0; SET constraint_exclusion = off;
             SET work_mem = '32MB'""";
+
+    private static final String OWN_FUNCTION = "as_owner";
 
     /** A table, a column or a schema is unknown. */
     private static final Set<String> MISSING_NAMES = Set.of("42P01", "42703", "3F000");
@@ -59,9 +63,12 @@ public final class OwnerSession implements AutoCloseable {
     /** One transaction on one table or partition. */
     public final class Visit {
         private final Access access;
+        private final String function;
         private final VisibleTransactions snapshot;
+        private boolean hasQueried;
 
-        private Visit(Access access, VisibleTransactions snapshot) {
+        private Visit(Access access, String function, VisibleTransactions snapshot) {
+            this.function = function;
             this.access = access;
             this.snapshot = snapshot;
         }
@@ -73,7 +80,7 @@ public final class OwnerSession implements AutoCloseable {
         /** At this moment, after its queries. */
         public long endOfLog() {
             link.run("ROLLBACK TO visit");
-            return VisibleTransactions.of(link).endOfLog();
+            return snapshotAfter(0).endOfLog();
         }
 
         /** Takes the queries one after another, each to its end. */
@@ -115,7 +122,10 @@ public final class OwnerSession implements AutoCloseable {
         /** A query for the owner to run next. */
         private String forOwner(String query) {
             // Going back to the savepoint undoes what the last query's functions have set.
-            link.run("ROLLBACK TO visit");
+            if (hasQueried) {
+                link.run("ROLLBACK TO visit");
+            }
+            hasQueried = true;
             if (!access.isOwn() && !access.ownerSeesAll()) {
                 // A view lends our right to read the table, and none of our rights to the functions.
                 link.run("CREATE TEMP VIEW lent AS %s; GRANT SELECT ON pg_temp.lent TO %s"
@@ -136,18 +146,34 @@ public final class OwnerSession implements AutoCloseable {
                             .formatted(
                                     access.isOwn()
                                             ? query
-                                            : "SELECT * FROM pg_temp.as_owner(%s) rows(%s)"
-                                                    .formatted(Quoting.literal(query), columns)));
+                                            : "SELECT * FROM %s(%s) rows(%s)"
+                                                    .formatted(function, Quoting.literal(query), columns)));
         }
     }
 
     private final SourceConnection link;
+    private final Optional<Standby> standby;
     private final boolean hasTwins;
     private String functionOwner = "";
+    private volatile boolean isCancelled;
 
     /** Takes the link for itself. */
     public OwnerSession(SourceConnection link) {
+        this(link, Optional.empty());
+    }
+
+    /** Its visits throw {@link Standby.Unusable} where the primary must be read instead. */
+    public static OwnerSession on(Standby standby, String settings) {
+        return standby.guarded(() -> {
+            SourceConnection link = standby.connect();
+            link.run(settings);
+            return new OwnerSession(link, Optional.of(standby));
+        });
+    }
+
+    private OwnerSession(SourceConnection link, Optional<Standby> standby) {
         this.link = link;
+        this.standby = standby;
         link.run(SETTINGS);
         hasTwins = Twins.canOccur(link);
     }
@@ -158,18 +184,23 @@ public final class OwnerSession implements AutoCloseable {
      * @throws TableChanged if its rows are no longer in the file that the leaf names
      */
     public <T> T visit(Leaf leaf, Optional<String> shared, Duration patience, Function<Visit, T> work) {
+        Supplier<T> visit = () -> {
+            try {
+                return visitHere(leaf, shared, patience, work);
+            } catch (DatabaseException e) {
+                throw isCancelled ? new CancellationException() : e; // That is no fault of a standby's.
+            }
+        };
+        return standby.isPresent() ? standby.get().guarded(visit) : visit.get();
+    }
+
+    private <T> T visitHere(Leaf leaf, Optional<String> shared, Duration patience, Function<Visit, T> work) {
         Access access = accessTo(leaf);
-        if (!access.isOwn() && !access.owner().equals(functionOwner)) {
-            access.missingGrant().ifPresent(statement -> {
-                throw new Refused("It is read as its owner, which needs %s.".formatted(statement));
-            });
-            link.run("""
-            DROP FUNCTION IF EXISTS pg_temp.as_owner;
-            CREATE FUNCTION pg_temp.as_owner(query text) RETURNS SETOF record LANGUAGE plpgsql SECURITY DEFINER
-              AS 'BEGIN RETURN QUERY EXECUTE query; END';
-            REVOKE ALL ON FUNCTION pg_temp.as_owner FROM PUBLIC; ALTER FUNCTION pg_temp.as_owner OWNER TO %s""".formatted(access.owner()));
-            functionOwner = access.owner();
+        if (standby.isPresent() && !access.isOwn() && !access.ownerSeesAll()) {
+            throw Standby.Unusable.forTable("Its owner cannot read all its rows.");
         }
+        Optional<Standby.OwnersFunction> lent = prepareFunction(access);
+        long replayed = standby.map(Standby::replayed).orElse(0L);
         try {
             // The lock comes before the snapshot, which would see a table that was rewritten after it as empty.
             // A materialized view's cannot, but the leaf names a file that is older than both.
@@ -179,6 +210,13 @@ public final class OwnerSession implements AutoCloseable {
                                     .orElse(""),
                             patience.toMillis(),
                             access.lock()));
+            if (lent.isPresent()
+                    && !link.oneVerbatim(
+                            "SELECT to_regprocedure('%s(text)') = %d::oid"
+                                    .formatted(lent.get().name(), lent.get().oid()),
+                            row -> row.getBoolean(1))) {
+                throw standby.orElseThrow().lose("The primary's session that lent it a function has ended.");
+            }
             if (!link.oneVerbatim(
                     "SELECT to_regclass(%s) = %d::oid AND pg_relation_filenode(%2$d::oid) = %d::oid AND (SELECT relowner = %s::regrole FROM pg_class WHERE oid = %2$d::oid)"
                             .formatted(
@@ -189,11 +227,17 @@ public final class OwnerSession implements AutoCloseable {
                     row -> row.getBoolean(1))) {
                 throw new TableChanged();
             }
-            return work.apply(new Visit(access, VisibleTransactions.of(link)));
+            String function = lent.map(Standby.OwnersFunction::name).orElse("pg_temp." + OWN_FUNCTION);
+            T result = work.apply(new Visit(access, function, snapshotAfter(replayed)));
+            standby.ifPresent(Standby::vouchForRead);
+            return result;
         } catch (DatabaseException e) {
             if (e.getCause() instanceof SQLException cause
                     && MISSING_NAMES.contains(String.valueOf(cause.getSQLState()))) {
                 throw new TableChanged();
+            }
+            if (standby.isPresent()) {
+                throw e;
             }
             if (isTimeout(e)) {
                 throw new TimedOut(String.valueOf(e.getMessage()));
@@ -202,6 +246,35 @@ public final class OwnerSession implements AutoCloseable {
         } finally {
             link.run("ROLLBACK"); // If the connection is lost, this says so instead.
         }
+    }
+
+    private VisibleTransactions snapshotAfter(long replayed) {
+        return standby.map(it -> VisibleTransactions.onStandby(link, it, replayed))
+                .orElseGet(() -> VisibleTransactions.of(link));
+    }
+
+    /** Empty unless it is the standby's. */
+    private Optional<Standby.OwnersFunction> prepareFunction(Access access) {
+        if (access.isOwn() || access.owner().equals(functionOwner)) {
+            return Optional.empty();
+        }
+        access.missingGrant().ifPresent(statement -> {
+            throw new Refused("It is read as its owner, which needs %s.".formatted(statement));
+        });
+        if (standby.isEmpty()) {
+            link.run(definition(OWN_FUNCTION, access.owner()));
+            functionOwner = access.owner();
+        }
+        return standby.map(it -> it.functionOf(access.owner()));
+    }
+
+    /** Of the temporary function that runs a query as a role. */
+    static String definition(String name, String owner) {
+        return """
+                DROP FUNCTION IF EXISTS pg_temp.%1$s;
+                CREATE FUNCTION pg_temp.%1$s(query text) RETURNS SETOF record LANGUAGE plpgsql SECURITY DEFINER
+                  AS 'BEGIN RETURN QUERY EXECUTE query; END';
+                REVOKE ALL ON FUNCTION pg_temp.%1$s FROM PUBLIC; ALTER FUNCTION pg_temp.%1$s OWNER TO %2$s""".formatted(name, owner);
     }
 
     public static boolean isTimeout(DatabaseException e) {
@@ -234,6 +307,7 @@ public final class OwnerSession implements AutoCloseable {
 
     /** Any thread may call it. */
     public void cancelAndClose() {
+        isCancelled = true;
         link.cancelAndClose();
     }
 

@@ -139,6 +139,19 @@ public final class MirrorWriter {
                 && row(table, moves ? Operation.INSERT : Operation.UPDATE, whole, 0, whole.length);
     }
 
+    /**
+     * Tracks a table without a resume, which takes a mirror that has all its rows so far. Returns false if the commit in
+     * hand has changed it. That commit must have no {@link Early} rows.
+     */
+    public boolean trackFromHere(MirroredTable table) {
+        if (unsettled.contains(table.id()) || table.isPartial()) {
+            return false;
+        }
+        drain();
+        omittedValues.trackAfterPublished(table);
+        return true;
+    }
+
     public OmittedValues omittedValues() {
         return omittedValues;
     }

@@ -59,6 +59,7 @@ public final class OmittedValues implements AutoCloseable {
 
     private @Nullable Snapshot mirror;
     private long mirrorNanos;
+    private long lastCommit;
 
     private record Layout(TableSchema schema, KeyEncoding keys) {}
 
@@ -103,6 +104,12 @@ public final class OmittedValues implements AutoCloseable {
         return trackedOids.add(table.source().oid());
     }
 
+    /** For a table whose changes so far are all published. */
+    void trackAfterPublished(MirroredTable table) {
+        trackedOids.add(table.source().oid());
+        mirror = null;
+    }
+
     /** Unless the table is tracked, what has come since the last published commit must be read again. */
     public void requireTracked(MirroredTable table) {
         if (startTracking(table)) {
@@ -122,7 +129,18 @@ public final class OmittedValues implements AutoCloseable {
     }
 
     void committed(long position) {
+        lastCommit = position;
         recent.committed(position);
+    }
+
+    /** Zero before the first since the resume. */
+    public long lastCommit() {
+        return lastCommit;
+    }
+
+    /** A row that has no note has not been written since this position, nor since its table has been tracked. */
+    public long completeAfter() {
+        return recent.completeAfter();
     }
 
     /**
@@ -176,7 +194,8 @@ public final class OmittedValues implements AutoCloseable {
         return noting(exact, table.schema(), all ? List.of() : unknownKeys(table.schema(), update, upcoming), isValid);
     }
 
-    private List<List<Value>> unknownKeys(TableSchema schema, PartialUpdate update, List<byte[]> upcoming) {
+    /** The update's former key comes first. */
+    public List<List<Value>> unknownKeys(TableSchema schema, PartialUpdate update, List<byte[]> upcoming) {
         Stream<List<Value>> others = upcoming.stream()
                 .flatMap(row -> RowParts.keyIfWhole(schema, row, 0).stream())
                 .distinct()
@@ -250,14 +269,15 @@ public final class OmittedValues implements AutoCloseable {
             }
             writer.begin(columns.size());
             columns.forEach(column -> writer.add(column.value(row)));
-            noteUnlessNewer(schema, writer);
+            noteFormer(schema, writer.toArray());
             return true;
         });
     }
 
-    private void noteUnlessNewer(TableSchema schema, RowWriter row) {
-        if (recent.get(entry(schema, RowParts.key(schema, row.buffer(), 0))).isEmpty()) {
-            note(schema, row.buffer(), 0, row.length());
+    /** Takes a row as it was at some time since {@link #completeAfter}, unless it has a newer one. */
+    public void noteFormer(TableSchema schema, byte[] row) {
+        if (recent.get(entry(schema, RowParts.key(schema, row, 0))).isEmpty()) {
+            note(schema, row, 0, row.length);
         }
     }
 

@@ -57,6 +57,15 @@ public final class StreamWaits {
         waitedNanos = 0;
     }
 
+    /** Does work that counts against this commit's patience, unless none is left. */
+    public void ifPatient(Runnable work) {
+        if (waitedNanos < patience.toNanos()) {
+            long start = environment.nanoTime();
+            work.run();
+            waitedNanos += environment.nanoTime() - start;
+        }
+    }
+
     /** Takes the scan as far as this commit's patience goes. */
     public RowScan.Outcome attempt(MirroredTable table, RowScan scan) {
         return attempt(table, scan, patience);

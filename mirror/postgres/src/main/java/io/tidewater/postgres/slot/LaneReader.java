@@ -9,6 +9,7 @@ import io.tidewater.postgres.connection.SourceConnection;
 import io.tidewater.postgres.connection.SourceConnections;
 import io.tidewater.postgres.connection.SourceDatabase;
 import io.tidewater.postgres.connection.Tasks;
+import io.tidewater.postgres.history.Trace;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.Map;
@@ -135,7 +136,7 @@ final class LaneReader implements AutoCloseable {
         String history;
         Optional<SourceDatabase> secondary;
         try (SourceConnection replication = links.connectForReplication(Map.of())) {
-            history = Lanes.historyOf(replication);
+            history = Trace.historyOf(replication);
             secondary = database.standby()
                     .filter(_ -> replication.test("SELECT current_setting('server_version_num')::int >= 160000"));
         }
@@ -338,7 +339,7 @@ final class LaneReader implements AutoCloseable {
             }
             long place = confirmed.getAsLong();
             try (SourceConnection replication = links.connectForReplication(Map.of())) {
-                if (!history.equals(Lanes.historyOf(replication))) {
+                if (!history.equals(Trace.historyOf(replication))) {
                     throw new ResumeRequest("another server has become the primary");
                 }
                 if (watch.hasStalled(replication)) {

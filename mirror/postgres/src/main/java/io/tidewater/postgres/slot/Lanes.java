@@ -30,6 +30,7 @@ import org.postgresql.replication.LogSequenceNumber;
  */
 final class Lanes implements AutoCloseable {
     private static final int COPY_HEADER_BYTES = 19;
+    private static final String PROBE = "probe";
 
     /** The plugin's message follows the row's number of fields and the field's length. */
     private static final int PAYLOAD_OFFSET = 6;
@@ -63,7 +64,7 @@ final class Lanes implements AutoCloseable {
     private TemporarySlot finder;
     private long found;
 
-    /** What a standby must have of its primary. See {@link #historyOf} and {@link Trace#leaveProbe}. */
+    /** What a standby must have of its primary. See {@link Trace#historyOf} and {@link Trace#leaveProbe}. */
     private record Descent(String history, String probe) {}
 
     /** @param descent null for the primary itself, whose slots start as copies of the mirror's */
@@ -84,7 +85,7 @@ final class Lanes implements AutoCloseable {
             if (descent != null
                     && !UNTIL_REPLAYED.poll(
                             server.environment(),
-                            () -> Trace.hasProbe(replication, descent.probe()),
+                            () -> Trace.hasProbe(replication, PROBE, descent.probe()),
                             Boolean::booleanValue)) {
                 throw new UserError("It does not get what the primary writes.");
             }
@@ -113,20 +114,12 @@ final class Lanes implements AutoCloseable {
      * @param primary a connection for replication
      */
     static Lanes onStandby(SourceDatabase standby, int count, boolean binary, SourceConnection primary) {
-        return new Lanes(standby, count, binary, new Descent(historyOf(primary), Trace.leaveProbe(primary)));
-    }
-
-    /**
-     * The same for a primary that capture follows and for its standbys. Two promotions may draw the same timeline, even at
-     * the same place, so a standby must also have replayed what capture left on that very primary.
-     */
-    static String historyOf(SourceConnection replication) {
-        return replication.one("IDENTIFY_SYSTEM", row -> row.getString("systemid") + "/" + row.getString("timeline"))
-                + "/" + Trace.serverStart(replication);
+        return new Lanes(
+                standby, count, binary, new Descent(Trace.historyOf(primary), Trace.leaveProbe(primary, PROBE)));
     }
 
     private void requireHistory(SourceConnection replication) {
-        if (primaryHistory != null && !primaryHistory.equals(historyOf(replication))) {
+        if (primaryHistory != null && !primaryHistory.equals(Trace.historyOf(replication))) {
             throw new DatabaseException(new SQLException("The standby does not have the primary's history."));
         }
     }

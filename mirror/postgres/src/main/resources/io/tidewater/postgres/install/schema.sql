@@ -36,6 +36,7 @@ FROM
       'settings',
       'history',
       'probe',
+      'read_probe',
       'triggers_as_installed',
       'former_notes',
       'aliases',

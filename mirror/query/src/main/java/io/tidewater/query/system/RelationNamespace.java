@@ -30,6 +30,7 @@ import io.tidewater.table.access.Rights;
 import io.tidewater.table.access.SourceAccess;
 import io.tidewater.table.schema.Attributes;
 import io.tidewater.table.schema.AwaitedNames;
+import io.tidewater.table.schema.Description;
 import io.tidewater.table.schema.FormerLabels;
 import io.tidewater.table.schema.OwnedSequence;
 import io.tidewater.table.schema.SourceDomain;
@@ -601,6 +602,13 @@ public final class RelationNamespace {
     }
 
     private void explainAbsence(String schema, String name) {
+        if (Description.isListing(database)) {
+            throw new PgException(
+                            SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                            "relation \"%s\" is not among the tables that have joined the mirror so far"
+                                    .formatted(name))
+                    .withHint("Try again once the first copy has ended.");
+        }
         boolean isOwnedSequence = tables.stream()
                 .flatMap(table -> OwnedSequence.of(database, table).stream())
                 .anyMatch(sequence -> sequence.isCalled(schema, name));

@@ -13,6 +13,10 @@ import java.util.function.Predicate;
 public final class Description {
     public static final String TOPIC = "description";
     public static final Attributes WHOLE = Attributes.of(Map.of("whole", "true"));
+
+    /** Whole for the tables that are there, while more are still joining. */
+    public static final Attributes LISTING = Attributes.of(Map.of("whole", "true", "listing", "true"));
+
     private static final Attributes BEGUN = Attributes.of(Map.of("whole", "false"));
     public static final String LACKING =
             "at this position the mirror does not know the source's collations, defaults and row security";
@@ -30,6 +34,11 @@ public final class Description {
     /** Whether no capture has even begun to describe the database. */
     public static boolean isAbsent(Attributes database) {
         return !isWhole(database) && database.topic(TOPIC).equals(Attributes.NONE);
+    }
+
+    /** Whether a name that the mirror lacks may be that of a table which is about to join it. */
+    public static boolean isListing(Attributes database) {
+        return database.topic(TOPIC).equals(LISTING);
     }
 
     /** What to store as the first attributes of a database. */
