@@ -3,6 +3,7 @@ package io.tidewater.cli.cluster;
 import static java.util.stream.Collectors.joining;
 
 import io.tidewater.base.ClusterConfig;
+import io.tidewater.base.HostMemory;
 import io.tidewater.base.NodeSpec;
 import io.tidewater.base.Processes;
 import io.tidewater.base.Role;
@@ -20,13 +21,13 @@ import java.util.OptionalDouble;
 public final class ModelMachine {
     private static final int FULL_NODES = 8;
     private static final int NODE_CORES = 8;
-    private static final long NODE_HEAP = 19L << 30;
+    private static final long NODE_MEMORY = 32L << 30;
     private static final long NODE_DISK = 20L << 30;
     /** What a node needs does not all shrink with its share. */
     private static final int FEWEST_CORES = 2;
 
     private static final long SMALLEST_HEAP = 1536L << 20;
-    private static final double MEMORY_CACHE_SHARE_OF_HEAP = 0.4;
+
     /** In the tables' files. */
     private static final int BYTES_PER_ROW = 15;
 
@@ -102,14 +103,14 @@ public final class ModelMachine {
         double rows = history.rows() * history.tenants().share();
         double disk =
                 cachedShare.isPresent() ? cachedShare.getAsDouble() * rows * BYTES_PER_ROW / queryNodes : fullDisk;
-        double heap = NODE_HEAP * shareOfNode;
+        double heap = HostMemory.queryHeap(NODE_MEMORY) * shareOfNode;
         return Map.of(
                 Settings.SOURCE_BASE_ROWS.name(), history.toString(),
                 Settings.QUERY_HEAP.name(), megabytes(Math.max(heap, SMALLEST_HEAP)),
                 Settings.QUERY_MEMORY_CACHE.name(),
-                        megabytes(MEMORY_CACHE_SHARE_OF_HEAP * heap * Math.min(1, disk / fullDisk)),
+                        megabytes(HostMemory.memoryCache(NODE_MEMORY) * shareOfNode * Math.min(1, disk / fullDisk)),
                 Settings.QUERY_DISK_CACHE.name(), megabytes(disk),
-                Settings.APPLY_HEAP.name(), megabytes(Math.clamp(heap, 2.0 * (1 << 30), 8.0 * (1 << 30))),
+                Settings.APPLY_HEAP.name(), megabytes(Math.clamp(2 * heap, 2.0 * (1 << 30), 8.0 * (1 << 30))),
                 Settings.SOURCE_HEAP.name(), "1GB",
                 Settings.STORE_HEAP.name(), "1GB");
     }

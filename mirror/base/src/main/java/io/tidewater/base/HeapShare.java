@@ -5,13 +5,15 @@ package io.tidewater.base;
  * else lasts, or grows with what clients ask, is counted in {@link MemoryAccount#CLIENTS}.
  */
 public enum HeapShare {
-    /** Decoded columns, indexes and masks. It lends up to seven eighths to {@link #CLIENTS}. */
+    /** Descriptions of files, masks, keys and tails. It lends up to seven eighths to {@link #CLIENTS}. */
     MEMORY_CACHE(40),
     /** What {@link MemoryAccount#CLIENTS} may hold before the cache gives way. */
     CLIENTS(15),
     MAINTAINED_QUERIES(20),
     TRANSLATIONS(5),
     RESULT_CACHE(4),
+    /** What the cache outside the heap keeps on it. */
+    PIECE_HANDLES(4),
     ICEBERG_VERSIONS(3),
     ICEBERG_FOOTERS(0.5),
     REGULAR_EXPRESSIONS(1),

@@ -44,8 +44,7 @@ final class SettingConflicts {
 
     private void checkCaches() {
         long left = get(Settings.QUERY_HEAP).orElse(Long.MAX_VALUE);
-        List<Setting<OptionalLong>> caches =
-                List.of(Settings.QUERY_MEMORY_CACHE, Settings.QUERY_MAINTAINED_MEMORY, Settings.QUERY_RESULT_CACHE);
+        List<Setting<OptionalLong>> caches = List.of(Settings.QUERY_MAINTAINED_MEMORY, Settings.QUERY_RESULT_CACHE);
         for (Setting<OptionalLong> cache : caches) {
             left -= get(cache).orElse(0);
             if (left <= 0) {

@@ -129,7 +129,7 @@ public final class Settings {
 
     public static final Setting<OptionalLong> QUERY_MEMORY_CACHE = automaticBytes(
             "query.memory_cache",
-            "Heap that each query node uses for decoded columns, indexes and masks. `auto` is 40% of `query.heap`.");
+            "Memory outside the heap that each query node uses for packed columns. `auto` is a fifth of its share of the machine's, and at most two thirds of a `query.heap` that is set.");
     public static final Setting<Duration> QUERY_ACCESS_TIMEOUT = duration(
             "query.access_timeout",
             "1m",

@@ -113,7 +113,7 @@ class ConfigFileTest {
     @Test
     void theCachesMustFitTheHeap() {
         ClusterConfig fitting =
-                ClusterConfig.generate(List.of(), Map.of("query.heap", "2GB", "query.memory_cache", "1GB"));
+                ClusterConfig.generate(List.of(), Map.of("query.heap", "2GB", "query.result_cache", "1GB"));
 
         assertThatThrownBy(() -> fitting.withSettings(Map.of("query.maintained_memory", "1GB")))
                 .hasMessageContainingAll("query.heap = 2GB", "query.maintained_memory = 1GB");

@@ -56,7 +56,7 @@ final class Follower {
     /** A store that works gives the metalog an entry more often than this. */
     private static final Duration SILENCE = Duration.ofSeconds(5);
 
-    private static final int DELETES_SHARE_OF_MEMORY = 16;
+    private static final int DELETES_SHARE_OF_MEMORY = 8;
 
     private static final Comparator<MirrorSnapshot> AGE = Comparator.comparingLong(MirrorSnapshot::batch)
             .thenComparingLong(snapshot -> snapshot.state().version().value());
@@ -323,7 +323,7 @@ final class Follower {
             old.timeline.caches().release();
         }
         // No cache outlives a timeline, since a restored bucket gives the same names to other objects.
-        var vectors = new DeleteVectors(environment, store, options.memoryBytes() / DELETES_SHARE_OF_MEMORY);
+        var vectors = new DeleteVectors(environment, store, storage.memory().capacityBytes() / DELETES_SHARE_OF_MEMORY);
         var timeline = new Timeline(
                 new VersionReader(environment, store, mirror),
                 Metalog.chain(store, environment, mirror),

@@ -1,6 +1,6 @@
 package io.tidewater.follow;
 
-import io.tidewater.base.HeapShare;
+import io.tidewater.base.HostMemory;
 import io.tidewater.base.NodeContext;
 import io.tidewater.base.Settings;
 import io.tidewater.scan.index.PageFolder;
@@ -13,8 +13,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * @param memoryBytes for decoded columns, indexes and masks
- * @param batchBytes for the descriptions of batches that no apply node has compacted yet. What they take comes out of {@code memoryBytes}.
+ * @param memoryBytes for packed columns, outside the heap. The cache on the heap is no larger.
+ * @param batchBytes for the descriptions of batches that no apply node has compacted yet. What they take comes out of the cache on the heap.
  * @param cacheDirectory without one, the disk cache is held in memory too
  * @param retention how long replaced files stay in the store
  * @param checkInterval between the requests of a head check that reads are waiting for
@@ -36,7 +36,8 @@ public record FollowerOptions(
     }
 
     public static long memoryBytesOf(NodeContext context) {
-        return context.get(Settings.QUERY_MEMORY_CACHE).orElse(HeapShare.MEMORY_CACHE.bytes());
+        return context.get(Settings.QUERY_MEMORY_CACHE)
+                .orElseGet(() -> HostMemory.memoryCache(context.config(), context.self()));
     }
 
     static FollowerOptions of(NodeContext context) {

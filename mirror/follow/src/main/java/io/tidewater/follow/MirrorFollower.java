@@ -465,8 +465,12 @@ public final class MirrorFollower implements Mirror, AutoCloseable {
                                 .filter(snapshot -> snapshot.freshAsOf().getEpochSecond() > 0),
                         snapshot -> Math.max(0, reads.staleness(snapshot).toMillis() / 1e3)));
         Storage storage = follower.storage();
-        metrics.watch("memory_cache_bytes", storage.memory()::usedBytes);
-        metrics.watch("memory_cache_loads_total", storage.memory()::loads);
+        BoundedCache pieces = storage.pieces().budget();
+        metrics.watch("memory_cache_bytes", pieces::usedBytes);
+        metrics.watch("heap_cache_bytes", storage.memory()::usedBytes);
+        metrics.watch(
+                "memory_cache_loads_total",
+                () -> pieces.loads() + storage.memory().loads());
         metrics.watch("disk_cache_bytes", storage.disk()::usedBytes);
         metrics.watch(
                 "kept_page_bytes",

@@ -27,27 +27,27 @@ import java.util.stream.Collectors;
 
 /**
  * The bytes of one stored file, which is an object or a slice of one. A miss fetches only what was asked for and is not
- * here yet. Each request's answer is cached as one piece, and no two pieces overlap.
+ * here yet. Each request's answer is cached as one span, and no two spans overlap.
  */
 public final class CachedBytes implements FileBytes {
-    /** The largest piece. S3 takes about as long to send two as to answer at all, so a file this small is fetched whole. */
+    /** The largest span. S3 takes about as long to send two as to answer at all, so a file this small is fetched whole. */
     public static final int BLOCK_BYTES = 1 << 20;
 
     /** A file this small is not worth a file on disk. */
     private static final int MAX_IN_MEMORY_BYTES = 128 << 10;
 
-    /** Nor is such a piece of a larger one. */
-    private static final int MAX_IN_MEMORY_PIECE_BYTES = 8 << 10;
+    /** Nor is such a span of a larger one. */
+    private static final int MAX_IN_MEMORY_SPAN_BYTES = 8 << 10;
 
     /** @param asked whether its reading ahead has been started, since the slot learns of that only once its thread runs */
-    private record Piece(ByteRange range, Slot<Block> slot, AtomicBoolean asked) {}
+    private record Span(ByteRange range, Slot<Block> slot, AtomicBoolean asked) {}
 
     private final Storage storage;
     private final UUID history;
     private final DataFile file;
     private final BiFunction<BoundedCache, ByteRange, Slot<Block>> slots;
     private final Supplier<HashCode> identity = Suppliers.memoize(this::identity);
-    private final NavigableMap<Integer, Piece> pieces = new TreeMap<>();
+    private final NavigableMap<Integer, Span> spans = new TreeMap<>();
 
     public CachedBytes(Storage storage, DataFile file) {
         this(storage, file, () -> false);
@@ -96,16 +96,16 @@ public final class CachedBytes implements FileBytes {
     @Override
     public byte[] read(int from, int length, Scratch scratch) {
         Objects.checkFromIndexSize(from, length, size());
-        List<Piece> needed = piecesOf(from, from + length);
+        List<Span> needed = spansOf(from, from + length);
         if (needed.size() > 1) {
             needed.forEach(this::readAhead);
         }
         byte[] bytes = scratch.atLeastBytes(length);
-        for (Piece piece : needed) {
-            int start = Math.max(from, piece.range.from());
-            int count = Math.min(from + length, piece.range.to()) - start;
-            if (!storage.copy(load(piece), start - piece.range.from(), bytes, start - from, count)) {
-                piece.slot.clear();
+        for (Span span : needed) {
+            int start = Math.max(from, span.range.from());
+            int count = Math.min(from + length, span.range.to()) - start;
+            if (!storage.copy(load(span), start - span.range.from(), bytes, start - from, count)) {
+                span.slot.clear();
                 System.arraycopy(
                         Waits.forStore(() -> fetch(new ByteRange(start, start + count))),
                         0,
@@ -119,23 +119,23 @@ public final class CachedBytes implements FileBytes {
 
     @Override
     public void readAhead(int from, int length) {
-        piecesOf(from, from + length).forEach(this::readAhead);
+        spansOf(from, from + length).forEach(this::readAhead);
     }
 
     /** Starts fetching a large range, within the node's limit on such requests. */
     public void readInBulk(int from, int length) {
-        piecesOf(from, from + length).forEach(piece -> start(piece, storage::readInBulk));
+        spansOf(from, from + length).forEach(span -> start(span, storage::readInBulk));
     }
 
     /** Starts fetching a small range that a query is about to wait for. */
     public void readSoon(int from, int length) {
-        piecesOf(from, from + length).forEach(piece -> start(piece, storage::readSoon));
+        spansOf(from, from + length).forEach(span -> start(span, storage::readSoon));
     }
 
     @Override
     public synchronized boolean holds(int from, int length) {
         for (int at = from; at < from + length; ) {
-            Map.Entry<Integer, Piece> before = pieces.floorEntry(at);
+            Map.Entry<Integer, Span> before = spans.floorEntry(at);
             if (before == null
                     || before.getValue().range.to() <= at
                     || before.getValue().slot.peek() == null) {
@@ -165,7 +165,7 @@ public final class CachedBytes implements FileBytes {
         List<Runnable> loads = new ArrayList<>();
         for (int next = 0; next < size(); next += BLOCK_BYTES) {
             int from = next;
-            loads.add(() -> piecesOf(from, Math.min(size(), from + BLOCK_BYTES)).forEach(this::load));
+            loads.add(() -> spansOf(from, Math.min(size(), from + BLOCK_BYTES)).forEach(this::load));
         }
         return loads;
     }
@@ -173,9 +173,9 @@ public final class CachedBytes implements FileBytes {
     /** Takes the file from a larger range of its object, which starts at {@code rangeOffset}. */
     public void fillFrom(byte[] range, long rangeOffset) {
         int start = Math.toIntExact(offset() - rangeOffset);
-        for (Piece piece : piecesOf(0, size())) {
-            piece.slot.get(
-                    () -> hold(piece, Arrays.copyOfRange(range, start + piece.range.from(), start + piece.range.to())));
+        for (Span span : spansOf(0, size())) {
+            span.slot.get(
+                    () -> hold(span, Arrays.copyOfRange(range, start + span.range.from(), start + span.range.to())));
         }
     }
 
@@ -186,89 +186,91 @@ public final class CachedBytes implements FileBytes {
 
     @Override
     public void release() {
-        List<Piece> all;
+        List<Span> all;
         synchronized (this) {
-            all = List.copyOf(pieces.values());
+            all = List.copyOf(spans.values());
         }
-        all.forEach(piece -> piece.slot.clear());
+        all.forEach(span -> span.slot.clear());
     }
 
-    /** The pieces that hold the range, with new and empty ones for its gaps. */
-    private synchronized List<Piece> piecesOf(int from, int to) {
-        boolean whole = size() <= BLOCK_BYTES && pieces.isEmpty();
+    /** The spans that hold the range, with new and empty ones for its gaps. */
+    private synchronized List<Span> spansOf(int from, int to) {
+        boolean whole = size() <= BLOCK_BYTES && spans.isEmpty();
         int end = whole ? size() : to;
-        List<Piece> found = new ArrayList<>(1);
+        List<Span> found = new ArrayList<>(1);
         for (int at = whole ? 0 : from; at < end; at = found.getLast().range.to()) {
-            Map.Entry<Integer, Piece> before = pieces.floorEntry(at);
+            Map.Entry<Integer, Span> before = spans.floorEntry(at);
             if (before != null && before.getValue().range.to() > at) {
                 found.add(before.getValue());
             } else {
-                int gap = Math.min(end, Objects.requireNonNullElse(pieces.higherKey(at), end)) - at;
+                int gap = Math.min(end, Objects.requireNonNullElse(spans.higherKey(at), end)) - at;
                 found.add(add(new ByteRange(at, at + Math.ceilDiv(gap, Math.ceilDiv(gap, BLOCK_BYTES)))));
             }
         }
         return found;
     }
 
-    private synchronized Piece add(ByteRange range) {
-        var piece = new Piece(
-                range, slots.apply(isInMemory(range) ? storage.memory() : storage.disk(), range), new AtomicBoolean());
-        pieces.put(range.from(), piece);
-        return piece;
+    private synchronized Span add(ByteRange range) {
+        var span = new Span(
+                range,
+                slots.apply(isInMemory(range) ? storage.pieces().budget() : storage.disk(), range),
+                new AtomicBoolean());
+        spans.put(range.from(), span);
+        return span;
     }
 
-    private synchronized void forget(Piece piece) {
-        pieces.remove(piece.range.from(), piece);
+    private synchronized void forget(Span span) {
+        spans.remove(span.range.from(), span);
     }
 
     private void adopt(DiskBlock block) {
-        Map.Entry<Integer, Piece> before = pieces.lowerEntry(block.range().to());
+        Map.Entry<Integer, Span> before = spans.lowerEntry(block.range().to());
         if (before != null && before.getValue().range.to() > block.range().from()) {
             block.evicted();
         } else {
-            Piece piece = add(block.range());
-            piece.slot.put(new Block.Watched(block, () -> forget(piece)));
+            Span span = add(block.range());
+            span.slot.put(new Block.Watched(block, () -> forget(span)));
         }
     }
 
-    private void readAhead(Piece piece) {
-        start(piece, load -> storage.readAhead(piece.range.length(), load));
+    private void readAhead(Span span) {
+        start(span, load -> storage.readAhead(span.range.length(), load));
     }
 
-    private void start(Piece piece, Predicate<Runnable> lane) {
-        if (!piece.slot.isClaimed() && piece.asked.compareAndSet(false, true)) {
+    private void start(Span span, Predicate<Runnable> lane) {
+        if (!span.slot.isClaimed() && span.asked.compareAndSet(false, true)) {
             boolean started = lane.test(() -> {
                 try {
-                    load(piece);
+                    load(span);
                 } finally {
-                    piece.asked.set(false);
+                    span.asked.set(false);
                 }
             });
             if (!started) {
-                piece.asked.set(false);
+                span.asked.set(false);
             }
         }
     }
 
-    private Block load(Piece piece) {
-        Block cached = piece.slot.getIfPresent();
-        return cached != null ? cached : Waits.forStore(() -> piece.slot.get(() -> hold(piece, fetch(piece.range))));
+    private Block load(Span span) {
+        Block cached = span.slot.getIfPresent();
+        return cached != null ? cached : Waits.forStore(() -> span.slot.get(() -> hold(span, fetch(span.range))));
     }
 
     private byte[] fetch(ByteRange range) {
         return storage.fetch(key(), offset() + range.from(), range.length());
     }
 
-    private Block hold(Piece piece, byte[] bytes) {
+    private Block hold(Span span, byte[] bytes) {
         return new Block.Watched(
-                isInMemory(piece.range)
-                        ? new Block.InMemory(bytes)
-                        : storage.spill(identity.get(), piece.range.from(), bytes),
-                () -> forget(piece));
+                isInMemory(span.range)
+                        ? storage.pieces().copyOf(bytes, bytes.length)
+                        : storage.spill(identity.get(), span.range.from(), bytes),
+                () -> forget(span));
     }
 
     private boolean isInMemory(ByteRange range) {
-        return size() <= MAX_IN_MEMORY_BYTES || range.length() <= MAX_IN_MEMORY_PIECE_BYTES;
+        return size() <= MAX_IN_MEMORY_BYTES || range.length() <= MAX_IN_MEMORY_SPAN_BYTES;
     }
 
     /** See {@link Provenance}. */

@@ -4,6 +4,7 @@ import io.tidewater.table.codec.ByteInput;
 import io.tidewater.table.codec.ByteOutput;
 import io.tidewater.table.codec.Words;
 import io.tidewater.table.filter.Filter.Bound;
+import io.tidewater.table.page.StringTable;
 import io.tidewater.table.schema.Value;
 import io.tidewater.table.schema.ValueOrder;
 import io.tidewater.table.state.Labels;
@@ -28,6 +29,18 @@ final class BytesSet implements ValueSet {
     final boolean startsInside;
 
     private final @Nullable Listed listed;
+
+    /** Which of a table's first so many strings it holds, and the same for the tables that it met before. */
+    private record Codes(
+            StringTable table,
+            int entries,
+            ValueSet accepted,
+            @Nullable Codes others) {}
+
+    private volatile @Nullable Codes known;
+
+    /** Counted without a lock: a lost update only delays {@link #known}. */
+    private long rowsWithoutCodes;
 
     /** The values of a list, in a hash table with open addressing. */
     private static final class Listed {
@@ -184,6 +197,43 @@ final class BytesSet implements ValueSet {
             listed.sift(data, offsets, selection.words);
         }
         selection.retainIf(entry -> contains(data, offsets[entry], offsets[entry + 1]));
+    }
+
+    /**
+     * The codes of its values among at least the table's first so many. Null until so many rows have been tested one by one that
+     * testing the table's strings repays.
+     */
+    @Nullable
+    ValueSet codesIn(StringTable table, int entries, int rows) {
+        Codes before = known;
+        for (Codes each = before; each != null; each = each.others) {
+            if (each.table.equals(table) && each.entries >= entries) {
+                return each.accepted;
+            }
+        }
+        int size = table.size();
+        boolean looksUp = listed != null && listed() < size / 2;
+        rowsWithoutCodes += rows;
+        if (rowsWithoutCodes < (looksUp ? listed() : size)) {
+            return null;
+        }
+        rowsWithoutCodes = 0;
+        ValueSet accepted;
+        if (listed != null && looksUp) {
+            accepted = LongSet.of(
+                    ValueOrder.INTEGERS,
+                    listed.values.stream()
+                            .mapToLong(value -> table.find(value, 0, value.length))
+                            .filter(code -> code != StringTable.NONE)
+                            .toArray());
+        } else {
+            BytesVector strings = table.entries();
+            Selection passed = Selection.all(strings.size());
+            retain(strings.data(), strings.offsets(), passed);
+            accepted = RankBitmap.of(passed);
+        }
+        known = new Codes(table, size, accepted, before != null && before.table.equals(table) ? before.others : before);
+        return accepted;
     }
 
     /** The number of edges at or below the value. */

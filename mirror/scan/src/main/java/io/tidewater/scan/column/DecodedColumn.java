@@ -2,49 +2,56 @@ package io.tidewater.scan.column;
 
 import com.google.common.base.Suppliers;
 import io.tidewater.scan.cache.BoundedCache.Weighed;
-import io.tidewater.table.schema.Value;
+import io.tidewater.scan.cache.Pieces;
+import io.tidewater.table.page.StringTable;
 import io.tidewater.table.schema.ValueOrder;
 import io.tidewater.table.vector.BytesVector;
 import io.tidewater.table.vector.ColumnVector;
 import io.tidewater.table.vector.LongVector;
-import io.tidewater.table.vector.Scratch;
 import java.util.Arrays;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** One column of one row group, immutable, in a few primitive arrays that any row can be read from directly. */
-public sealed interface DecodedColumn extends Weighed
-        permits LongColumn, DictionaryColumn, PlainBytesColumn, UnpackedColumn, UnpackedDictionary {
-    /** It packs longs and codes, and so keeps neither of those arrays. */
-    static DecodedColumn of(ColumnVector vector, ValueOrder order) {
-        try (var scratch = new Scratch()) {
-            return switch (vector) {
-                case LongVector longs -> new LongColumn(longs, order, scratch);
-                case BytesVector bytes when bytes.codes() == null -> new PlainBytesColumn(bytes, order);
-                case BytesVector bytes -> new DictionaryColumn(bytes, order, scratch);
-            };
-        }
+/** One column of one row group, immutable. What is cached lies packed outside the heap, and any row can be read without the others. */
+public sealed interface DecodedColumn extends Weighed permits NumberColumn, StringColumn, CodedColumn, UnpackedColumn {
+    /**
+     * For a slot of the pieces' budget. It keeps none of the vector's arrays.
+     *
+     * @param shared the column's strings so far, if more may be added
+     * @param again gives the same vector to a reader that outlasts the column's eviction
+     */
+    static DecodedColumn packed(
+            ColumnVector vector,
+            ValueOrder order,
+            @Nullable StringTable shared,
+            Pieces pieces,
+            Supplier<ColumnVector> again) {
+        return switch (vector) {
+            case LongVector longs -> new NumberColumn(longs, order, pieces, () -> (LongVector) again.get());
+            case BytesVector strings
+            when strings.codes() == null -> new StringColumn(strings, order, pieces, () -> (BytesVector) again.get());
+            case BytesVector strings -> CodedColumn.of(strings, order, shared, pieces, () -> (BytesVector) again.get());
+        };
     }
 
-    /** For a column that is read once, or has too few rows to be worth packing. */
-    static DecodedColumn forOneUse(ColumnVector vector, ValueOrder order) {
-        return switch (vector) {
-            case LongVector longs when order == ValueOrder.INTEGERS -> new UnpackedColumn(longs);
-            case BytesVector strings when strings.codes() != null -> new UnpackedDictionary(strings, strings::data);
-            default -> of(vector, order);
-        };
+    /** For a column that is read once, or is not worth packing. */
+    static DecodedColumn unpacked(ColumnVector vector, ValueOrder order) {
+        return new UnpackedColumn(vector, order);
     }
 
     /** The same for a vector in borrowed arrays. What {@link #take(int[])} gives shares none of those. */
     static DecodedColumn ofBorrowed(ColumnVector vector, ValueOrder order) {
-        if (vector instanceof BytesVector plain && plain.codes() == null) {
-            // Some of its rows are given as codes, and a dictionary is known by its offsets.
-            return of(new BytesVector(plain.data(), plain.offsets().clone(), null, plain.nulls()), order);
+        if (!(vector instanceof BytesVector strings)) {
+            return unpacked(vector, order);
         }
-        return vector instanceof BytesVector strings && strings.codes() != null
-                ? new UnpackedDictionary(
+        // Some rows of plain strings are given as codes, and a dictionary is known by its offsets.
+        return strings.codes() == null
+                ? unpacked(new BytesVector(strings.data(), strings.offsets().clone(), null, strings.nulls()), order)
+                : new UnpackedColumn(
                         strings,
-                        Suppliers.memoize(() -> Arrays.copyOf(strings.data(), strings.offsets()[strings.entryCount()])))
-                : forOneUse(vector, order);
+                        order,
+                        Suppliers.memoize(
+                                () -> Arrays.copyOf(strings.data(), strings.offsets()[strings.entryCount()])));
     }
 
     int size();
@@ -72,9 +79,6 @@ public sealed interface DecodedColumn extends Weighed
 
     /** All rows. */
     ColumnVector vector();
-
-    @Nullable
-    Value value(int row);
 
     /** A hash for each row, equal for equal values and well mixed in its high bits. */
     int[] hashes();

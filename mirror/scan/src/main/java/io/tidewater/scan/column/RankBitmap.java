@@ -1,9 +1,7 @@
 package io.tidewater.scan.column;
 
 import com.google.common.base.Suppliers;
-import com.google.common.math.LongMath;
 import io.tidewater.table.codec.ByteOutput;
-import io.tidewater.table.codec.Words;
 import io.tidewater.table.schema.Value;
 import io.tidewater.table.schema.ValueOrder;
 import io.tidewater.table.vector.Bits;
@@ -21,8 +19,8 @@ public final class RankBitmap implements ValueSet {
     private static final int MAX_WORDS = 1 << 22;
     private static final int BLOCK_BITS = 4096;
 
-    /** Such a distance and three bytes add up in an int. */
-    private static final int NEAR = 1 << 30;
+    /** So few values are tested faster as ranges. */
+    private static final int FEW = 64;
 
     private final long lowest;
     /** The last word is empty, and stands for all that lie outside. */
@@ -40,10 +38,10 @@ public final class RankBitmap implements ValueSet {
     }
 
     /** The numbers of the selected rows. */
-    static RankBitmap of(Selection selection) {
+    static ValueSet of(Selection selection) {
         var set = new RankBitmap(0, (long) selection.words.length * Long.SIZE);
         System.arraycopy(selection.words, 0, set.words, 0, selection.words.length);
-        return set;
+        return set.listed() <= FEW ? set.within(set.lowest, set.highest) : set;
     }
 
     /** Whether so many values between these bounds are close enough together. */
@@ -93,42 +91,11 @@ public final class RankBitmap implements ValueSet {
         return (words[words.length - 1 + (int) (beyond & (beyond >> 63))] >>> offset) & 1;
     }
 
-    /** The {@link #bit} of 64 ranks, which lie from byte {@code at} on as their distances from {@code min}. */
-    long bitsOfPacked(byte[] packed, int at, int width, long min) {
-        if (width < Integer.BYTES && isNear(min)) {
-            int shift = (int) (min - lowest);
-            // A constant width lets the compiler unroll each.
-            return switch (width) {
-                case 1 -> bitsOfNarrow(words, packed, at, 1, shift);
-                case 2 -> bitsOfNarrow(words, packed, at, 2, shift);
-                case 3 -> bitsOfNarrow(words, packed, at, 3, shift);
-                default -> -bit(min);
-            };
-        }
-        long mask = width == Long.BYTES ? -1 : (1L << (Byte.SIZE * width)) - 1;
+    /** The {@link #bit} of 64 ranks. */
+    long bits(long[] ranks, int from) {
         long passed = 0;
         for (int i = Long.SIZE - 1; i >= 0; i--) {
-            passed = 2 * passed + bit(min + (Words.littleLong(packed, at + i * width) & mask));
-        }
-        return passed;
-    }
-
-    private boolean isNear(long rank) {
-        long distance = LongMath.saturatedSubtract(rank, lowest);
-        return distance > -NEAR && distance < NEAR;
-    }
-
-    private static long bitsOfNarrow(long[] words, byte[] packed, int at, int width, int shift) {
-        int mask = (1 << (Byte.SIZE * width)) - 1;
-        int last = words.length - 1;
-        long passed = 0;
-        for (int i = Long.SIZE - 2; i >= 0; i -= 2) {
-            long pair = Words.littleLong(packed, at + i * width);
-            int first = ((int) pair & mask) + shift;
-            int second = ((int) (pair >>> (Byte.SIZE * width)) & mask) + shift;
-            passed = 4 * passed
-                    + 2 * ((words[Math.min(second >>> 6, last)] >>> second) & 1)
-                    + ((words[Math.min(first >>> 6, last)] >>> first) & 1);
+            passed = 2 * passed + bit(ranks[from + i]);
         }
         return passed;
     }

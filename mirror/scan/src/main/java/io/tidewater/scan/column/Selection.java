@@ -100,6 +100,13 @@ public final class Selection {
         }
     }
 
+    /** Removes those of the first so many rows whose bit, by their place, is clear. */
+    void retainAmong(int[] rows, int count, long[] passed) {
+        for (int i = 0; i < count; i++) {
+            words[rows[i] >>> 6] &= ~(((~passed[i >>> 6] >>> i) & 1) << rows[i]);
+        }
+    }
+
     public void retainIf(IntPredicate passes) {
         for (int w = 0; w < words.length; w++) {
             for (long rest = words[w]; rest != 0; rest &= rest - 1) {

@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds and opens the pages of indexes' runs. One that the node {@linkplain PageKeeper keeps} costs no request. Any other costs one,
@@ -42,7 +43,7 @@ public final class RunPages {
     private final PageKeeper keeper;
     private final Map<Name, StoredRun> runs = new ConcurrentHashMap<>();
     private final Map<ColumnId, StringTable> strings = new ConcurrentHashMap<>();
-    private long stringBytes;
+    private volatile long stringBytes;
 
     public RunPages(Storage storage) {
         this.storage = storage;
@@ -56,6 +57,11 @@ public final class RunPages {
     /** The table that the codes of all runs are translated into, as long as it has room for theirs. */
     public StringTable stringsOf(int tableId, int columnId) {
         return strings.computeIfAbsent(new ColumnId(tableId, columnId), _ -> Dictionaries.newTable());
+    }
+
+    /** The same for the tables' files, whose columns are many more. Null once all such tables fill their share of the heap. */
+    public @Nullable StringTable stringsIfRoom(int tableId, int columnId) {
+        return stringBytes <= storage.memory().capacityBytes() / 8 ? stringsOf(tableId, columnId) : null;
     }
 
     /** Appends the pages that may have a label, of runs that are sorted by labels. */

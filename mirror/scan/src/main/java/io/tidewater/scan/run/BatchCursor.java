@@ -82,12 +82,13 @@ final class BatchCursor implements Scan.Cursor {
         nextRow = rows[count - 1] + 1;
         rowsLeft -= count;
         if (buffers != null || columnBytes < LARGE_BYTES) {
-            return take(count);
+            // A column that was evicted meanwhile is read again.
+            return reading.run(() -> take(count));
         }
         // Its reader can count the copy only once that has been made.
         return Work.briefly(() -> {
             Work.charge(columnBytes * count / selection.size());
-            return take(count);
+            return reading.run(() -> take(count));
         });
     }
 

@@ -49,7 +49,7 @@ record Hit(
         }
         int[] rows = selection.rows();
         List<DecodedColumn> columns = output.stream()
-                .map(column -> DecodedColumn.forOneUse(source.column(column).take(rows), ValueOrder.of(column.type())))
+                .map(column -> DecodedColumn.unpacked(source.column(column).take(rows), ValueOrder.of(column.type())))
                 .toList();
         source.finish();
         return new Hit(part, group, Selection.all(count), count, null, columns);

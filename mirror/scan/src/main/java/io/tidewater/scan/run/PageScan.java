@@ -197,7 +197,7 @@ public final class PageScan implements TableScan {
 
     private static Predicate offer(TopBound bound, ColumnVector values, Column column) {
         bound.offer(
-                DecodedColumn.forOneUse(values, ValueOrder.of(column.type())),
+                DecodedColumn.unpacked(values, ValueOrder.of(column.type())),
                 IntStream.range(0, values.size()).toArray());
         return bound.filter();
     }

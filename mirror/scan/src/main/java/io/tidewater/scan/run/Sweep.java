@@ -82,7 +82,7 @@ final class Sweep implements Walk {
 
     /** Whether what the scan decodes would displace much else, and be gone itself before it is used again. */
     static boolean suits(Split split, Wanted wanted, TableView view, Storage storage) {
-        long room = storage.memory().capacityBytes()
+        long room = storage.pieces().budget().capacityBytes()
                 / BYTES_PER_VALUE
                 / Math.max(1, wanted.all().size());
         long rows = split.rows();

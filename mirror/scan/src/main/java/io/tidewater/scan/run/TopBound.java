@@ -5,6 +5,7 @@ import io.tidewater.base.Work;
 import io.tidewater.scan.column.DecodedColumn;
 import io.tidewater.scan.column.Selection;
 import io.tidewater.scan.column.ValueSet;
+import io.tidewater.scan.column.VectorBuffer;
 import io.tidewater.scan.split.Predicate;
 import io.tidewater.scan.split.Statistics;
 import io.tidewater.table.filter.Filter;
@@ -13,6 +14,7 @@ import io.tidewater.table.parquet.ColumnStats;
 import io.tidewater.table.schema.Column;
 import io.tidewater.table.schema.Value;
 import io.tidewater.table.schema.ValueOrder;
+import io.tidewater.table.vector.ColumnVector;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
@@ -67,11 +69,14 @@ final class TopBound {
     /** @param rows ascending */
     void offer(DecodedColumn values, int[] rows) {
         int[] left = rows;
+        var buffer = new VectorBuffer();
         for (long stride = topN.limit() + FIRST_STRIDE; left.length > 0; stride *= 2) {
             int count = (int) Math.min(left.length, stride);
+            int from = topN.descending() ? left.length - count : 0;
+            ColumnVector some = values.take(Arrays.copyOfRange(left, from, from + count), count, buffer);
             for (int i = 0; i < count; i++) {
                 // Values tend to rise with the key, and meeting the best first keeps the queue still.
-                offer(Optional.ofNullable(values.value(left[topN.descending() ? left.length - 1 - i : i])));
+                offer(Optional.ofNullable(some.value(topN.descending() ? count - 1 - i : i)));
             }
             if (isSet()) {
                 filter = noWorseThan(worstFirst.element());

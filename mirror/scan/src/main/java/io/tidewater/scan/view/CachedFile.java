@@ -6,8 +6,10 @@ import io.tidewater.scan.cache.BoundedCache.Slot;
 import io.tidewater.scan.cache.BoundedCache.Weighed;
 import io.tidewater.scan.cache.CachedBytes;
 import io.tidewater.scan.cache.FileBytes;
+import io.tidewater.scan.cache.Pieces;
 import io.tidewater.scan.split.KeySieve;
 import io.tidewater.table.codec.CorruptDataException;
+import io.tidewater.table.page.StringTable;
 import io.tidewater.table.parquet.ByteRange;
 import io.tidewater.table.parquet.ByteSource;
 import io.tidewater.table.parquet.ColumnChunk;
@@ -19,6 +21,8 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Everything cached about one immutable file. All snapshots that hold the file share it, whether to them it is a
@@ -32,7 +36,15 @@ public final class CachedFile {
         }
     }
 
+    /** @param strings by a column's id, the table that its codes are to be those of, if any */
+    record Packing(Pieces pieces, IntFunction<@Nullable StringTable> strings) {}
+
     private static final int BYTES_PER_GROUP = 512;
+
+    /** Fewer rows stay as they are decoded, unless the heap has little room for them. */
+    private static final int LEAST_PACKED_ROWS = 512;
+
+    private static final int CACHE_BYTES_PER_UNPACKED_ROW = 256 << 10;
     private static final int LARGE_GROUP_BYTES = 8 << 20;
     private static final int MAX_RANGE_BYTES = 4 << 20;
 
@@ -48,12 +60,22 @@ public final class CachedFile {
     private final DataFile description;
     private final FileBytes bytes;
     private final BoundedCache memory;
+
+    /** Absent if its columns stay as they are decoded. */
+    private final @Nullable Packing packing;
+
     private final BooleanSupplier recent;
     private final Slot<Groups> groups;
     final Slot<KeyBloom> keyBloom;
     private final AtomicInteger misses = new AtomicInteger();
 
-    CachedFile(DataFile description, FileBytes bytes, BoundedCache memory, BooleanSupplier recent) {
+    CachedFile(
+            DataFile description,
+            FileBytes bytes,
+            BoundedCache memory,
+            @Nullable Packing packing,
+            BooleanSupplier recent) {
+        this.packing = packing;
         this.description = description;
         this.bytes = bytes;
         this.memory = memory;
@@ -64,7 +86,7 @@ public final class CachedFile {
 
     /** A file that was made on this node and is not in the store. */
     public static CachedFile inMemory(EncodedFile file, BoundedCache memory) {
-        return new CachedFile(file.storedAs("memory"), ByteSource.of(file.bytes(), 0)::read, memory, () -> true);
+        return new CachedFile(file.storedAs("memory"), ByteSource.of(file.bytes(), 0)::read, memory, null, () -> true);
     }
 
     public DataFile description() {
@@ -93,9 +115,21 @@ public final class CachedFile {
         return memory.newSlot(recent);
     }
 
+    /** For a row group of so many rows. Null if that is not worth packing. */
+    @Nullable
+    Packing packing(int rows) {
+        return rows >= Math.clamp(memory.capacityBytes() / CACHE_BYTES_PER_UNPACKED_ROW, 1, LEAST_PACKED_ROWS)
+                ? packing
+                : null;
+    }
+
+    <T extends Weighed> Slot<T> newSlot(Packing where) {
+        return where.pieces.budget().newSlot(recent);
+    }
+
     /** The same file, with a cache of its own that lives only as long as its reader. */
     CachedFile apart(FileBytes source, Environment environment) {
-        return new CachedFile(description, source, new BoundedCache(Long.MAX_VALUE, environment), () -> false);
+        return new CachedFile(description, source, new BoundedCache(Long.MAX_VALUE, environment), null, () -> false);
     }
 
     /** Its groups, which are not cached unless they were before. */

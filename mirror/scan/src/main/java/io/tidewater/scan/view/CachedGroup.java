@@ -26,26 +26,50 @@ final class CachedGroup {
     /** Building an index costs about as much as this many scans of the column. */
     private static final int SCANS_BEFORE_INDEX = 4;
 
+    /** Readers would copy larger strings to the heap, each for itself. */
+    private static final int MOST_PACKED_BYTES = 4 << 20;
+
     /** The slots of the columns in use, and beside them their keys, which are searched without touching the slots. */
     private record Columns(long[] keys, ColumnSlots[] slots) {}
 
     private static final class ColumnSlots {
-        final Slot<DecodedColumn> values;
+        /** It moves to the heap if the column proves too large to pack. */
+        volatile Slot<DecodedColumn> values;
+
         final Slot<EqualityIndex> index;
 
         /** Counted without a lock: a lost update only delays the index. */
         int equalityScans;
 
-        ColumnSlots(CachedFile file) {
-            values = file.newSlot();
-            index = file.newSlot();
+        volatile Form form;
+
+        ColumnSlots(CachedFile file, CachedFile.@Nullable Packing packing, Column column) {
+            values = packing == null ? file.newSlot() : file.newSlot(packing);
+            index = packing == null ? file.newSlot() : file.newSlot(packing);
+            form = packing == null
+                    ? Form.UNPACKED
+                    : !column.type().isLong() && file.hasLargeGroups() ? Form.UNMEASURED : Form.PACKED;
         }
+
+        synchronized void settle(CachedFile file, boolean isLarge) {
+            if (form == Form.UNMEASURED) {
+                values = isLarge ? file.newSlot() : values;
+                form = isLarge ? Form.UNPACKED : Form.PACKED;
+            }
+        }
+    }
+
+    private enum Form {
+        PACKED,
+        UNPACKED,
+        UNMEASURED
     }
 
     private record CachedKeys(Keys keys, long retainedBytes) implements Weighed {}
 
     private final CachedFile file;
     private final RowGroup layout;
+    private final CachedFile.@Nullable Packing packing;
 
     /** Lends the arrays of its columns, if it is read once. */
     private final @Nullable Scratch borrowed;
@@ -60,6 +84,7 @@ final class CachedGroup {
         borrowed = passing ? new Scratch() : null;
         this.file = file;
         this.layout = layout;
+        packing = file.packing(layout.rows());
         keys = file.newSlot();
         masks = file.newSlot();
     }
@@ -68,21 +93,38 @@ final class CachedGroup {
         return file;
     }
 
+    boolean isPassing() {
+        return borrowed != null;
+    }
+
     RowGroup layout() {
         return layout;
     }
 
     DecodedColumn column(Column column) {
-        return slots(column).values.get(() -> decode(column));
+        ColumnSlots slots = slots(column);
+        if (slots.form == Form.UNMEASURED) {
+            slots.settle(file, file.decode(source -> layout.decodedBytes(source, column)) > MOST_PACKED_BYTES);
+        }
+        DecodedColumn cached = slots.values.getIfPresent();
+        return cached != null ? cached : slots.values.get(() -> decode(column, slots.form));
     }
 
-    private DecodedColumn decode(Column column) {
+    private DecodedColumn decode(Column column, Form form) {
         ValueOrder order = ValueOrder.of(column.type());
         if (borrowed != null) {
             return DecodedColumn.ofBorrowed(read(column, borrowed, borrowed), order);
         }
+        if (packing == null || form == Form.UNPACKED) {
+            return DecodedColumn.unpacked(read(column, Scratch.NONE, Scratch.NONE), order);
+        }
         try (var unpacked = new Scratch()) {
-            return DecodedColumn.of(read(column, unpacked, Scratch.NONE), order);
+            return DecodedColumn.packed(
+                    read(column, unpacked, unpacked),
+                    order,
+                    column.type().isLong() ? null : packing.strings().apply(column.id()),
+                    packing.pieces(),
+                    () -> read(column, Scratch.NONE, Scratch.NONE));
         }
     }
 
@@ -129,11 +171,11 @@ final class CachedGroup {
     EqualityIndex buildIndex(Column column) {
         ColumnSlots slots = slots(column);
         slots.equalityScans = 0;
-        if (layout.rows() < EqualityIndex.MIN_ROWS || layout.rows() > EqualityIndex.MAX_ROWS) {
+        if (packing == null || layout.rows() < EqualityIndex.MIN_ROWS || layout.rows() > EqualityIndex.MAX_ROWS) {
             return null;
         }
         DecodedColumn values = column(column);
-        return values.isSorted() ? null : slots.index.get(() -> new EqualityIndex(values));
+        return values.isSorted() ? null : slots.index.get(() -> new EqualityIndex(values, packing.pieces()));
     }
 
     Keys keys(TableSchema table) {
@@ -156,7 +198,7 @@ final class CachedGroup {
 
     @Nullable
     Keys keysIfDecoded() {
-        CachedKeys decoded = keys.peek();
+        CachedKeys decoded = keys.getIfPresent();
         return decoded == null ? null : decoded.keys;
     }
 
@@ -218,7 +260,7 @@ final class CachedGroup {
     private synchronized ColumnSlots add(Column column) {
         ColumnSlots slots = find(column);
         if (slots == null) {
-            slots = new ColumnSlots(file);
+            slots = new ColumnSlots(file, packing, column);
             Columns known = columns;
             columns = new Columns(
                     Longs.concat(known.keys, new long[] {key(column)}), ObjectArrays.concat(known.slots, slots));

@@ -11,6 +11,7 @@ import io.tidewater.scan.split.TableAt;
 import io.tidewater.scan.split.TableParts;
 import io.tidewater.table.metalog.Segment;
 import io.tidewater.table.metalog.Truncation;
+import io.tidewater.table.page.StringTable;
 import io.tidewater.table.parquet.DataFile;
 import io.tidewater.table.schema.TableSchema;
 import io.tidewater.table.state.DeleteVectors;
@@ -34,6 +35,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
@@ -99,6 +101,7 @@ public final class TableCache {
     private final Deque<Covered> coverages = new ArrayDeque<>();
     private final Set<Long> readIndexIds = ConcurrentHashMap.newKeySet();
     private final Storage storage;
+    private final CachedFile.Packing packing;
     private final CachedDeletes deletes;
     private final CachedPages pages;
     private final Usage usage;
@@ -111,7 +114,8 @@ public final class TableCache {
     private volatile long leastRecency;
     private long feedUsedNanos;
 
-    public TableCache(Storage storage, DeleteVectors vectors) {
+    TableCache(Storage storage, DeleteVectors vectors, IntFunction<@Nullable StringTable> strings) {
+        packing = new CachedFile.Packing(storage.pieces(), strings);
         this.storage = storage;
         this.deletes = new CachedDeletes(storage, vectors);
         pages = new CachedPages(storage);
@@ -269,7 +273,7 @@ public final class TableCache {
         CachedBytes bytes = part instanceof Part.Pending
                 ? CachedBytes.sheltered(storage, file, recent)
                 : new CachedBytes(storage, file, recent);
-        return new CachedFile(file, bytes, storage.memory(), recent);
+        return new CachedFile(file, bytes, storage.memory(), packing, recent);
     }
 
     /**

@@ -76,7 +76,11 @@ public final class TableCaches {
 
     public TableCache of(int tableId) {
         TableCache known = tables.get(tableId);
-        return known != null ? known : tables.computeIfAbsent(tableId, _ -> new TableCache(storage, vectors));
+        return known != null
+                ? known
+                : tables.computeIfAbsent(
+                        tableId,
+                        _ -> new TableCache(storage, vectors, columnId -> runPages.stringsIfRoom(tableId, columnId)));
     }
 
     public TableView view(TableAt table) {

@@ -9,7 +9,6 @@ import io.tidewater.scan.split.KeySieve;
 import io.tidewater.scan.split.Part;
 import io.tidewater.scan.split.Predicate;
 import io.tidewater.scan.split.TableAt;
-import io.tidewater.table.key.KeyEncoding;
 import io.tidewater.table.key.KeyIntersection;
 import io.tidewater.table.key.KeyRange;
 import io.tidewater.table.key.Keys;
@@ -28,6 +27,7 @@ import io.tidewater.table.vector.Mask;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -45,6 +45,7 @@ public final class TableView {
     public static final int MASKS_AHEAD = MaskHistory.KEPT - 3;
 
     private static final int FILES_AHEAD = 16;
+    private static final int MOST_LISTED_PROBES = 256;
 
     /** The cache cannot free the keys that a stretch holds. Beyond so many bytes of long ones, it holds none. */
     private static final int MAX_LONG_KEY_BYTES = 1 << 20;
@@ -61,6 +62,9 @@ public final class TableView {
     private final Usage usage;
     private final TableCache cache;
 
+    /** Those of each of the {@link #rewrites} that a mask has needed. A large scan asks for them for every group. */
+    private final AtomicReferenceArray<@Nullable List<CachedGroup>> rewriteGroups;
+
     TableView(TableAt table, TableCache cache, Usage usage) {
         this(table, table.rewrites(), false, cache, usage);
     }
@@ -73,6 +77,7 @@ public final class TableView {
         this.masksByRow = masksByRow;
         this.appliedBatch = table.appliedBatch();
         this.rewrites = rewrites;
+        rewriteGroups = new AtomicReferenceArray<>(rewrites.size());
         this.usage = usage;
         this.cache = cache;
     }
@@ -301,10 +306,7 @@ public final class TableView {
         }
         int[] rows = selection.rows();
         group.readAhead(schema.keyColumns());
-        Keys keys = KeyEncoding.of(schema)
-                .keys(schema.keyColumns().stream()
-                        .map(column -> group.cached().column(column).take(rows))
-                        .toList());
+        Keys keys = KeySearch.keysOf(group.cached(), schema, rows);
         var mask = new GrowingMask(null, group.rows());
         forEachRewrite(
                 group.part(),
@@ -336,7 +338,9 @@ public final class TableView {
         }
         // The segments up to the applied batch are no longer at hand, so an older mask cannot be brought forward.
         if (known == null || known.through() < appliedBatch) {
-            readMaskAhead(group);
+            if (!group.isDecoded(schema.keyColumns())) {
+                readMaskAhead(group);
+            }
             long[] hidden = hideRewritten(group, initiallyHidden(group), appliedBatch);
             history.add(new MaskHistory.Resolved(batch, batch, hidden));
             return hidden;
@@ -401,13 +405,41 @@ public final class TableView {
     private long @Nullable [] hideRewritten(Group group, long @Nullable [] before, long after) {
         var mask = new GrowingMask(before, group.rows());
         KeyRange range = group.keys();
+        List<KeySearch.Probes> sought = new ArrayList<>();
+        List<CachedGroup> unread = new ArrayList<>();
         forEachRewrite(group.part(), range, after, later -> {
-            Keys probes = later.keys(schema);
-            if (probes.anyIn(range)) {
-                KeyIntersection.forEachMatch(group.cached().keys(schema), probes, mask);
+            Keys probes = later.keysIfDecoded();
+            if (probes == null) {
+                later.readKeysAhead(schema);
+                unread.add(later);
+            } else {
+                addWithin(range, probes, sought);
+            }
+            // The cache cannot free what is listed here.
+            if (sought.size() == MOST_LISTED_PROBES) {
+                hide(group, sought, mask);
             }
         });
+        hide(group, sought, mask);
+        for (CachedGroup later : unread) {
+            addWithin(range, later.keys(schema), sought);
+            hide(group, sought, mask);
+        }
         return mask.bits;
+    }
+
+    private static void addWithin(KeyRange range, Keys probes, List<KeySearch.Probes> sought) {
+        int from = probes.lowerBound(range.min());
+        if (from < probes.size() && probes.compare(from, range.max()) <= 0) {
+            sought.add(new KeySearch.Probes(probes, from, probes.upperBound(range.max())));
+        }
+    }
+
+    private void hide(Group group, List<KeySearch.Probes> sought, GrowingMask mask) {
+        if (!sought.isEmpty()) {
+            KeySearch.forEachRow(group.cached(), schema, sought, row -> mask.accept(row, 0));
+            sought.clear();
+        }
     }
 
     /** Visits the row groups, in segments of batches beyond {@code after}, whose keys can replace the part's rows in a range. */
@@ -422,11 +454,7 @@ public final class TableView {
                 break;
             }
             if (later.file().keys().overlaps(range)) {
-                if (!file(later).isOpen()) {
-                    rewrites.subList(Math.max(0, i - FILES_AHEAD), i)
-                            .forEach(next -> file(next).readIndexAhead());
-                }
-                List<CachedGroup> groups = file(later).groups();
+                List<CachedGroup> groups = groupsOfRewrite(i);
                 for (int next = firstReaching(groups, range);
                         next < groups.size()
                                 && groups.get(next).layout().keys().min().compareTo(range.max()) <= 0;
@@ -435,6 +463,20 @@ public final class TableView {
                 }
             }
         }
+    }
+
+    private List<CachedGroup> groupsOfRewrite(int index) {
+        List<CachedGroup> groups = rewriteGroups.get(index);
+        if (groups == null) {
+            CachedFile file = file(rewrites.get(index));
+            if (!file.isOpen()) {
+                rewrites.subList(Math.max(0, index - FILES_AHEAD), index)
+                        .forEach(next -> file(next).readIndexAhead());
+            }
+            groups = file.groups();
+            rewriteGroups.set(index, groups);
+        }
+        return groups;
     }
 
     /** The first of a file's groups that can hold a key of the range, or a key above it. */

@@ -126,7 +126,7 @@ public final class Warmer {
     public void decode(TableAt table, List<? extends Part> parts) {
         TableView view = caches.view(table);
         Map<Need, Habit> habits = view.usage().habits();
-        long budget = storage.memory().capacityBytes() / CACHE_SHARE;
+        long budget = storage.pieces().budget().capacityBytes() / CACHE_SHARE;
         for (Part part : parts) {
             if (budget < 0 || isOverdue()) {
                 return;

@@ -18,7 +18,7 @@ import org.junit.jupiter.api.Test;
 
 class SieveTest {
     private static final Column COLUMN = new Column(1, "n", ColumnType.of(ColumnType.Kind.BIGINT), false);
-    private static final DecodedColumn VALUES = DecodedColumn.of(LongVector.of(1, 2, 3, 4), ValueOrder.INTEGERS);
+    private static final DecodedColumn VALUES = DecodedColumn.unpacked(LongVector.of(1, 2, 3, 4), ValueOrder.INTEGERS);
 
     private final AtomicInteger calls = new AtomicInteger();
     private Supplier<int[]> outcome = () -> new int[] {0, 1, 2};

@@ -268,7 +268,7 @@ public final class ColumnBuffer {
     }
 
     /** Numbers the codes in the order of their first rows, and returns the former ones. */
-    static int[] renumber(int[] codes) {
+    public static int[] renumber(int[] codes) {
         int[] slots = new int[4 * Integer.highestOneBit(codes.length + 1)];
         int[] former = new int[codes.length];
         int mask = slots.length - 1;

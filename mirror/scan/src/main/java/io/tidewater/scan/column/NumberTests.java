@@ -1,0 +1,80 @@
+package io.tidewater.scan.column;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Tests unpacked ranks against a set, and clears the bits of those that fail. The first rank is that of the first word's lowest
+ * bit. These loops have no branch on the data, whose outcome could not be predicted.
+ */
+final class NumberTests {
+    private NumberTests() {}
+
+    static void retain(ValueSet set, long[] ranks, long[] words, int from, int to) {
+        RankBitmap bitmap = bitmapOf(set);
+        for (int w = from, base = 0; w < to; w++, base += Long.SIZE) {
+            long word = words[w];
+            if (bitmap != null) {
+                words[w] = word == -1 ? bitmap.bits(ranks, base) : members(bitmap, ranks, base, word);
+            } else if (set instanceof LongSet range && range.lows.length == 1) {
+                words[w] = between(range.lows[0], range.highs[0] - range.lows[0], ranks, base, word);
+            } else {
+                words[w] = members((LongSet) set, ranks, base, word);
+            }
+        }
+    }
+
+    static boolean holds(ValueSet set, long rank) {
+        RankBitmap bitmap = bitmapOf(set);
+        return bitmap != null
+                ? bitmap.bit(rank) != 0
+                : ((LongSet) set).mayContain(rank) != 0 && ((LongSet) set).contains(rank);
+    }
+
+    static Verdict covers(ValueSet set, long least, long greatest) {
+        return set instanceof LongSet intervals
+                ? intervals.covers(least, greatest)
+                : ((RankBitmap) set).covers(least, greatest);
+    }
+
+    private static @Nullable RankBitmap bitmapOf(ValueSet set) {
+        return set instanceof LongSet intervals ? intervals.bitmap() : (RankBitmap) set;
+    }
+
+    private static long between(long low, long width, long[] ranks, int base, long word) {
+        long failed = 0;
+        if (word == -1) {
+            for (int bit = 0; bit < Long.SIZE; bit++) {
+                failed = failed >>> 1 | LongSet.exceeds(ranks[base + bit] - low, width);
+            }
+        } else {
+            for (long rest = word; rest != 0; rest &= rest - 1) {
+                long rank = ranks[base + Long.numberOfTrailingZeros(rest)];
+                failed |= (LongSet.exceeds(rank - low, width) >> 63) & rest & -rest;
+            }
+        }
+        return word & ~failed;
+    }
+
+    private static long members(RankBitmap set, long[] ranks, int base, long word) {
+        long passed = 0;
+        for (long rest = word; rest != 0; rest &= rest - 1) {
+            int bit = Long.numberOfTrailingZeros(rest);
+            passed |= set.bit(ranks[base + bit]) << bit;
+        }
+        return passed;
+    }
+
+    private static long members(LongSet set, long[] ranks, int base, long word) {
+        long passed = 0;
+        for (long rest = word; rest != 0; rest &= rest - 1) {
+            int bit = Long.numberOfTrailingZeros(rest);
+            passed |= set.mayContain(ranks[base + bit]) << bit;
+        }
+        for (long rest = passed; rest != 0; rest &= rest - 1) {
+            if (!set.contains(ranks[base + Long.numberOfTrailingZeros(rest)])) {
+                passed &= ~Long.lowestOneBit(rest);
+            }
+        }
+        return passed;
+    }
+}

@@ -1,0 +1,75 @@
+package io.tidewater.scan.view;
+
+import io.tidewater.table.key.KeyEncoding;
+import io.tidewater.table.key.KeyIntersection;
+import io.tidewater.table.key.Keys;
+import io.tidewater.table.schema.TableSchema;
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.IntConsumer;
+
+/**
+ * Finds the rows of a row group that have some keys. It unpacks the first key of every stretch of rows, and then only the stretches
+ * that can hold one, so the group's keys need not be kept on the heap.
+ */
+final class KeySearch {
+    /** The keys {@code [from, to)} of a sorted run. */
+    record Probes(Keys keys, int from, int to) {}
+
+    private static final int STRETCH_ROWS = 64;
+
+    private KeySearch() {}
+
+    static void forEachRow(CachedGroup group, TableSchema table, List<Probes> sought, IntConsumer found) {
+        Keys all = group.isPassing() ? group.keys(table) : group.keysIfDecoded();
+        if (all != null) {
+            sought.forEach(probes -> KeyIntersection.forEachMatch(all, probes.keys, (row, _) -> found.accept(row)));
+            return;
+        }
+        group.readAhead(table.keyColumns());
+        int[] rows = candidates(group, table, sought);
+        if (rows.length > 0) {
+            Keys keys = keysOf(group, table, rows);
+            sought.forEach(
+                    probes -> KeyIntersection.forEachMatch(keys, probes.keys, (row, _) -> found.accept(rows[row])));
+        }
+    }
+
+    static Keys keysOf(CachedGroup group, TableSchema table, int[] rows) {
+        return KeyEncoding.of(table)
+                .keys(table.keyColumns().stream()
+                        .map(column -> group.column(column).take(rows))
+                        .toList());
+    }
+
+    private static int[] candidates(CachedGroup group, TableSchema table, List<Probes> sought) {
+        int size = group.layout().rows();
+        int[] firstRows = new int[Math.ceilDiv(size, STRETCH_ROWS)];
+        for (int stretch = 0; stretch < firstRows.length; stretch++) {
+            firstRows[stretch] = stretch * STRETCH_ROWS;
+        }
+        Keys firsts = keysOf(group, table, firstRows);
+        var stretches = new BitSet(firstRows.length);
+        for (Probes probes : sought) {
+            // The rows of one key may fill several stretches.
+            for (int probe = probes.from, next = 0; probe < probes.to; probe++) {
+                if (next < firstRows.length && firsts.compare(next, probes.keys, probe) < 0) {
+                    next = KeyIntersection.gallop(firsts, next, firstRows.length, probes.keys, probe);
+                }
+                int end = next;
+                while (end < firstRows.length && firsts.compare(end, probes.keys, probe) == 0) {
+                    end++;
+                }
+                stretches.set(Math.max(0, next - 1), end);
+            }
+        }
+        int shortfall = stretches.get(firstRows.length - 1) ? firstRows.length * STRETCH_ROWS - size : 0;
+        int[] rows = new int[stretches.cardinality() * STRETCH_ROWS - shortfall];
+        for (int stretch = -1, at = 0; (stretch = stretches.nextSetBit(stretch + 1)) >= 0; ) {
+            for (int row = firstRows[stretch]; row < Math.min(size, firstRows[stretch] + STRETCH_ROWS); row++) {
+                rows[at++] = row;
+            }
+        }
+        return rows;
+    }
+}
