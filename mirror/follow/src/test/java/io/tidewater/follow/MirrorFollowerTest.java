@@ -426,7 +426,7 @@ class MirrorFollowerTest {
 
         assertThat(Scans.rows(Scans.read(small, Database.LIVE), ALL)).hasSize(201);
 
-        assertThat(Measured.gauge(small::register, "memory_cache_bytes").orElseThrow())
+        assertThat(Measured.gauge(small::register, "heap_cache_bytes").orElseThrow())
                 .isLessThanOrEqualTo(100_000 / 8.0);
     }
 

@@ -202,7 +202,8 @@ class DecodedColumnTest {
             assertThat(valuesOf(form.take(shuffled))).isEqualTo(valuesOf(vector.take(shuffled)));
             assertThat(form.nulls()).isEqualTo(vector.nulls());
         }
-        assertThat(packedAgain).hasValue(1);
+        // Codes and their dictionary are packed apart, and constant codes need no bytes.
+ assertThat(packedAgain.get()).isBetween(vector instanceof LongVector ? 1 : 0, 2);
         return forms;
     }
 
