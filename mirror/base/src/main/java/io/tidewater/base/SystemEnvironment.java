@@ -10,6 +10,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorCompletionService;
@@ -17,7 +18,6 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
@@ -89,12 +89,23 @@ final class SystemEnvironment implements Environment {
 
     @Override
     public boolean await(CompletableFuture<?> future, Duration timeout) {
+        if (future.isDone()) {
+            return true;
+        }
+        // A timed get would fill in a stack trace at each time-out. Ending the race leaves nothing attached to the
+        // future.
+        var gaveUp = new CompletableFuture<Void>();
+        var ended = new CountDownLatch(1);
+        var _ = CompletableFuture.anyOf(future, gaveUp).handle((_, _) -> {
+            ended.countDown();
+            return null;
+        });
         try {
-            future.get(TimeUnit.NANOSECONDS.convert(timeout), TimeUnit.NANOSECONDS);
+            var _ = ended.await(TimeUnit.NANOSECONDS.convert(timeout), TimeUnit.NANOSECONDS);
         } catch (InterruptedException e) {
             throw cancelled();
-        } catch (ExecutionException | CancellationException | TimeoutException _) {
-            // The caller takes the outcome from the future.
+        } finally {
+            gaveUp.complete(null);
         }
         return future.isDone();
     }

@@ -18,16 +18,14 @@ public final class Ledger {
     private static final List<Commit.Kind> KINDS = List.of(Commit.Kind.values());
     private static final List<Status> STATUSES = List.of(Status.values());
 
-    private final long start;
-    private final int rate;
+    private final Schedule schedule;
     private final RowClock clock;
     private final Map<Integer, AtomicLongArray> chunks = new ConcurrentHashMap<>();
     private final AtomicInteger taken = new AtomicInteger();
 
-    Ledger(long start, int rate, RowClock clock) {
+    Ledger(Schedule schedule, RowClock clock) {
         this.clock = clock;
-        this.start = start;
-        this.rate = rate;
+        this.schedule = schedule;
     }
 
     public int size() {
@@ -35,12 +33,12 @@ public final class Ledger {
     }
 
     public long due(int ticket) {
-        return start + ticket * Micros.SECOND / rate;
+        return schedule.due(ticket);
     }
 
     /** The first ticket that is due at this time or later. */
     public int ticketAt(long time) {
-        return Math.toIntExact(Math.max(0, Math.ceilDiv((time - start) * rate, Micros.SECOND)));
+        return schedule.ticketAt(time);
     }
 
     public Commit commit(int ticket) {

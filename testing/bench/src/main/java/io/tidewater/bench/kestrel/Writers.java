@@ -38,7 +38,8 @@ public final class Writers {
     private final Dispatcher dispatcher;
     private final Threads dispatching;
 
-    public Writers(Cluster cluster, Workload workload, Facts facts, Population population, long start, RowClock clock) {
+    public Writers(
+            Cluster cluster, Workload workload, Facts facts, Population population, Schedule schedule, RowClock clock) {
         this.clock = clock;
         this.cluster = cluster;
         this.workload = workload;
@@ -46,7 +47,7 @@ public final class Writers {
         this.population = population;
         otherRows = new OtherRows(workload);
         statements = new Writer.Statements(cluster.hasBuiltInSource());
-        ledger = new Ledger(start, workload.rate(), clock);
+        ledger = new Ledger(schedule, clock);
         dispatcher = new Dispatcher(ledger);
         dispatching = Threads.start("dispatcher", 1, _ -> dispatcher.run());
         threads = Threads.startVirtual("writer", workload.writers(cluster.hasBuiltInSource()), this::write);
