@@ -62,7 +62,7 @@ public final class TailWindow {
 
     /**
      * Lists the places of those of the first so many codes that a rewrite may have in its first key column, and returns their number.
-     * Its loops have no branches, so that their cache misses overlap.
+     * Its first loops have no branches, so that their cache misses overlap.
      */
     public int findRewritten(long[] codes, int count, int[] found) {
         Arrays.fill(found, 0, count, 0);
@@ -77,7 +77,22 @@ public final class TailWindow {
             found[listed] = i;
             listed += hit;
         }
-        return listed;
+        int confirmed = 0;
+        for (int i = 0; i < listed; i++) {
+            found[confirmed] = found[i];
+            confirmed += hasRewriteOf(Codes.hash(codes[found[i]])) ? 1 : 0;
+        }
+        return confirmed;
+    }
+
+    private boolean hasRewriteOf(long hashOfFirstColumn) {
+        for (Chains table : rewrittenFirstColumns) {
+            int newest = table.first(hashOfFirstColumn);
+            if (newest != Chains.END && table.piece(newest) - tail.firstPiece() >= from) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** Whether a later change replaces or deletes a row of the piece. */
