@@ -151,7 +151,7 @@ public final class TargetCompactor {
                     .toList();
             outputs.finish();
             List<CompactionRuns> runs = results.stream()
-                    .filter(result -> result.job().bytes() >= bench.limits().packedBytes())
+                    
                     .map(result -> CompactionRuns.writeSmall(
                             bench,
                             vectors,
