@@ -12,6 +12,7 @@ import io.tidewater.apply.work.Limits;
 import io.tidewater.table.index.IndexRequest;
 import io.tidewater.table.index.IndexRequests;
 import io.tidewater.table.row.Operation;
+import io.tidewater.table.schema.Column;
 import io.tidewater.table.schema.ColumnType;
 import io.tidewater.table.schema.TableSchema;
 import io.tidewater.table.schema.Value;
@@ -31,6 +32,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntPredicate;
@@ -121,6 +123,81 @@ class SpreadBuildsTest {
         assertThat(entriesWritten()).isEqualTo(TASK_COUNT);
         assertThat(List.of(one.jobsDone(), other.jobsDone())).allMatch(jobs -> jobs >= 1);
         assertEachTaskLiesUnderItsTenant(IntStream.range(0, TASK_COUNT));
+    }
+
+    @Test
+    void aNodeThatCannotTakeItsWholeShareTakesItsNewestFiles() {
+        var small = new Standby("small", new Limits(1, 20_000, 1_000_000, 100_000, 10_000, 4, 10_000, 100, 16, 512));
+        runUntil(() -> !published.isEmpty(), small);
+
+        List<Long> files = List.copyOf(tasks().files().keySet());
+        List<Long> covered = published.iterator().next().fileIds();
+        assertThat(covered).hasSizeLessThan(FILES / 4);
+        assertThat(files.indexOf(covered.getLast()) % (FILES / 2)).isGreaterThan(FILES / 4);
+    }
+
+@Test
+    void aNewCommitterFinishesAMergeByRangesThatTheLastOneBegan() {
+        var one = new Standby("one");
+        var other = new Standby("other");
+        runUntil(this::isCovered, one, other);
+        IndexRequests.send(mirror.clock, mirror.objects, IndexRequest.create(TASKS, MADE_AT, List.of()));
+        mirror.worker.step(Duty.CHOOSE_INDEXES);
+        Supplier<TableIndex> byValue = () -> tasks().indexes().lastEntry().getValue();
+        runUntil(() -> byValue.get().uncovered(tasks()).isEmpty(), one, other);
+        long jobs = one.jobsDone();
+        runUntil(() -> one.jobsDone() > jobs, one);
+        assertThat(byValue.get().runs()).hasSizeGreaterThan(1);
+
+        mirror.restart();
+        runUntil(
+                () -> {
+                    assertThat(byValue.get().uncovered(tasks())).isEmpty();
+                    return byValue.get().runs().size() == 1;
+                },
+                one,
+                other);
+
+        List<Column> id = List.of(family.table(TASKS).column(ID).orElseThrow());
+        assertThat(mirror.pages(byValue.get(), IndexRun::parts, id).stream()
+                        .flatMapToLong(page -> Arrays.stream(Labels.codes(page.column(0))))
+                        .toArray())
+                .doesNotHaveDuplicates()
+                .hasSize(TASK_COUNT - TASK_COUNT / 50);
+        assertNoObjectIsLeftOver();
+    }
+
+    @Test
+    void childrenOfAParentThatMovesDuringAPausedMergeLieUnderItsTenantOrAreStrays() {
+        var paused = new Standby("paused");
+        var other = new Standby("other");
+        runUntil(this::isCovered, paused, other);
+        var hasPaused = new AtomicBoolean();
+        BooleanSupplier isMerged = () -> index().runs().size() == 1;
+        paused.store.once(
+                Verb.CREATE,
+                "tables/",
+                () -> {
+                    hasPaused.set(true);
+                    write(PROJECTS, Operation.UPDATE, IntStream.of(1), _ -> tenantOf(3));
+                    runUntil(isMerged, other);
+                },
+                Fault.NONE);
+
+        letDaysPass(2);
+        runUntil(isMerged, paused, other);
+
+        assertThat(hasPaused).isTrue();
+        assertNoObjectIsLeftOver();
+        IndexRun merged = index().runs().firstEntry().getValue();
+        assertThat(index().strays().vouchesFor(merged)).isTrue();
+        assertThat(labelsByTask()).hasSize(TASK_COUNT).allSatisfy((task, label) -> {
+            int project = (int) (task % PROJECT_COUNT);
+            if (label != labelOf(project == 1 ? 3 : project)) {
+                assertThat(project).isOne();
+                assertThat(index().strays().labelsOf(1)).contains(label);
+            }
+        });
     }
 
     @Test

@@ -15,9 +15,12 @@ import com.google.common.collect.Iterables;
 import com.google.common.primitives.Longs;
 import io.tidewater.apply.work.Limits;
 import io.tidewater.base.Position;
+import io.tidewater.table.index.IndexPages;
 import io.tidewater.table.index.IndexRequest;
 import io.tidewater.table.index.IndexRequests;
 import io.tidewater.table.metalog.SchemaChange;
+import io.tidewater.table.page.BoundsOfPages;
+import io.tidewater.table.page.Directory;
 import io.tidewater.table.parquet.DataFile;
 import io.tidewater.table.row.Operation;
 import io.tidewater.table.schema.Column;
@@ -119,11 +122,13 @@ class TenantRunsTest {
                 assertThat(tenants).hasSize(1);
                 times.addAll(Longs.asList(Labels.codes(page.column(1))));
             } else {
-                assertThat(page.size()).isLessThan(PROJECT_COUNT / 5);
+
                 assertThat(tenants).allMatch(seen::add);
             }
         }
         assertThat(seen).hasSize(100);
+        // A small tenant's ten rows take under 600 bytes, and the first page's size is a guess.
+        assertThat(bytesOfSharedPages(PROJECTS)).hasSizeGreaterThan(1).allMatch(bytes -> bytes < 3125 + 600);
         assertThat(times).hasSize(PROJECT_COUNT / 2).isSorted();
     }
 
@@ -431,6 +436,21 @@ class TenantRunsTest {
             IntStream.range(0, keys.length).forEach(row -> codes.put(keys[row], values[row]));
         }
         return codes;
+    }
+
+    private List<Integer> bytesOfSharedPages(int tableId) {
+        List<Integer> bytes = new ArrayList<>();
+        for (IndexRun run : index(tableId).runs().values()) {
+            for (DataFile part : run.parts()) {
+                var directory = new Directory(
+                        part.object(), IndexPages.directoryOf(part).read(mirror.clock, mirror.objects));
+                BoundsOfPages.Integers labels = directory.integerBounds(Labels.LABEL.id());
+                IntStream.range(0, directory.pageCount())
+                        .filter(page -> labels.least(page) != labels.greatest(page))
+                        .forEach(page -> bytes.add(directory.length(page)));
+            }
+        }
+        return bytes;
     }
 
     private List<RowBlock> pages(int tableId, Function<IndexRun, List<DataFile>> parts, List<Column> columns) {

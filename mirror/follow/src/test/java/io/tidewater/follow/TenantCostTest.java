@@ -155,7 +155,7 @@ class TenantCostTest {
         for (ScanRequest orders : List.of(lately, newest)) {
             assertThat(scans(node, orders, lines()))
                     .map(Scan::counts)
-                    .allMatch(counts -> counts.rows() - counts.rowsSkipped() < ROWS / 3);
+                    .allMatch(counts -> counts.rows() - counts.rowsSkipped() <= 8192);
         }
     }
 

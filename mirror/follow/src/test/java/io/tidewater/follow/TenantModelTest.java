@@ -78,7 +78,7 @@ class TenantModelTest {
     @Test
     void largeTenantsAgreeWithTheModel() {
         long seed = Long.getLong("firstSeed", 1);
-        var run = new Run(seed, new SeededEnvironment(seed), 30_000, 45);
+        var run = new Run(seed, new SeededEnvironment(seed), 50_000, 45);
         run.play(6);
         assertThat(run.ways).anyMatch(way -> way.startsWith("2 ") && way.contains("tail"));
     }

@@ -152,8 +152,9 @@ public final class Analysts {
                 .orElse(new Table(table, HashTreePMap.empty(), TreePVector.empty()));
         boolean feed = random.nextInt(4) == 0;
         List<Column> columns = feed ? ChangeColumns.of(table) : table.columns();
-        List<List<Optional<Value>>> all =
-                feed ? model.feedFrom(snapshot.summary(table.id()).feedAfter().value() + 1) : model.values();
+        List<List<Optional<Value>>> all = feed
+                ? model.feedFrom(snapshot.summary(table.id()).feedAfter().value() + 1, source::commitTime)
+                : model.values();
         Condition condition = Condition.draw(random, columns, all);
         ScanRequest request = new ScanRequest(
                 table.id(), feed, Lists.transform(columns, Column::id), condition.filter(), null, List.of());

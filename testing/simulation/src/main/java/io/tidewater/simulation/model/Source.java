@@ -27,6 +27,7 @@ public final class Source {
     private final String identity;
     private final List<LogRecord> log = new ArrayList<>();
     private final NavigableMap<Long, TreePMap<Integer, Table>> history = new TreeMap<>(Map.of(0L, TreePMap.empty()));
+    private final NavigableMap<Long, Long> commitTimes = new TreeMap<>(Map.of(0L, 0L));
     private long transactions;
     private long released;
     private long term;
@@ -35,9 +36,15 @@ public final class Source {
         this.identity = identity;
     }
 
-    /** It lies after every heartbeat, so that capture has no cause to date a commit later. */
-    static long commitTime(long position) {
-        return YEAR_2100_MICROS + 1000 * position;
+    /** It lies after every heartbeat. Now and then the clock is put back, by more or less than capture passes over in silence. */
+    private static long clockAt(long position) {
+        long setback = position % 23 == 0 ? 5_000_000 : position % 7 == 0 ? 20_000 : 0;
+        return YEAR_2100_MICROS + 1000 * position - setback;
+    }
+
+    /** The time that the mirror must give a commit: its own, or else just after the one before. */
+    public long commitTime(long position) {
+        return commitTimes.floorEntry(position).getValue();
     }
 
     public long position() {
@@ -103,12 +110,13 @@ public final class Source {
         public void commit(int gap) {
             position = position() + gap;
             history.put(position, view());
+            commitTimes.put(position, Math.max(commitTime(position) + 1, clockAt(position)));
             log.add(new LogRecord(
                     this,
                     sink -> sink.commit(
                             id,
                             new Position(position),
-                            commitTime(position),
+                            clockAt(position),
                             () -> new SourceCursor(identity, new Position(position), ~position, ""))));
         }
 

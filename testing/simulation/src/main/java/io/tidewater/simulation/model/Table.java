@@ -7,6 +7,7 @@ import io.tidewater.table.schema.Value;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.LongUnaryOperator;
 import java.util.stream.Stream;
 import org.pcollections.PMap;
 import org.pcollections.PVector;
@@ -17,7 +18,7 @@ public record Table(TableSchema schema, PMap<List<Value>, Row> rows, PVector<Eve
     public record Event(long position, long sequence, String operation, Row row) {}
 
     /** The feed from a position on: the table's columns and then the change columns. */
-    public List<List<Optional<Value>>> feedFrom(long position) {
+    public List<List<Optional<Value>>> feedFrom(long position, LongUnaryOperator commitTimes) {
         return feed.stream()
                 .filter(event -> event.position() >= position)
                 .map(event -> {
@@ -30,7 +31,7 @@ public record Table(TableSchema schema, PMap<List<Value>, Row> rows, PVector<Eve
                     Stream<Value> change = Stream.of(
                             new Value.OfLong(event.position()),
                             new Value.OfLong(event.sequence()),
-                            new Value.OfLong(Source.commitTime(event.position())),
+                            new Value.OfLong(commitTimes.applyAsLong(event.position())),
                             new Value.OfBytes(event.operation().getBytes(UTF_8)));
                     return Stream.concat(row.under(schema.columns()).stream(), change.map(Optional::of))
                             .toList();
