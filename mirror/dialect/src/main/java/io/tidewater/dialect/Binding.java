@@ -20,5 +20,17 @@ public record Binding(List<@Nullable Object> parameters, List<ScanBounds> scans,
      * The rows that a scan may leave out. Unless its table {@linkplain Catalog#appliesFilters applies filters}, the SQL checks
      * everything again. A scan may ignore {@code topN}, and may use it only together with {@code filter}.
      */
-    public record ScanBounds(Filter filter, @Nullable TopN topN) {}
+    public record ScanBounds(
+            Filter filter, @Nullable TopN topN, @Nullable Listing listing) {
+        public ScanBounds(Filter filter, @Nullable TopN topN) {
+            this(filter, topN, null);
+        }
+    }
+
+    /**
+     * Says that the statement lists rows in a scan's order, though not each of those may yield one.
+     *
+     * @param rows the statement's limit. A result of so many is right, whatever later rows the scan has left out.
+     */
+    public record Listing(TopN order, long rows) {}
 }

@@ -25,12 +25,23 @@ public record ScanRequest(
         List<SemiJoin> semiJoins,
         Use use) {
     /**
-     * What the statement does with the rows. No answer depends on it.
+     * What the statement does with the rows. Only {@code first} can change which the scan yields.
      *
      * @param readsAll whether it is sure to read them all, so that finding them ahead wastes nothing
      * @param tests asked for on the statement's own thread, and only of a scan that is large enough to gain
      */
-    public record Use(boolean readsAll, @JsonIgnore Supplier<List<RowTest>> tests) {
+    public record Use(
+            boolean readsAll,
+            @JsonIgnore Supplier<List<RowTest>> tests,
+            @JsonIgnore @Nullable FirstRows first) {
+        public Use(boolean readsAll, Supplier<List<RowTest>> tests) {
+            this(readsAll, tests, null);
+        }
+
+        public Use withFirst(FirstRows rows) {
+            return new Use(readsAll, tests, rows);
+        }
+
         private static final Supplier<List<RowTest>> NO_TESTS = List::of;
         public static final Use UNKNOWN = withoutTests(false);
 

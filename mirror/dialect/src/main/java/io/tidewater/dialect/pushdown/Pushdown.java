@@ -82,6 +82,11 @@ public final class Pushdown {
             pushdown.step = plan;
             plan.commonTables().reversed().forEach(pushdown::unite);
             pushdown.spread();
+            ListOrder.of(plan)
+                    .filter(order -> pushdown.scans.contains(order.scan()))
+                    .ifPresent(order -> pushdown.hints
+                            .get(pushdown.scans.indexOf(order.scan()))
+                            .list(order.key(), ((Plan.Select) plan).arrangement()));
         }
         pushdown.hints.forEach(ScanHints::addFilter);
         return List.copyOf(pushdown.hints);

@@ -27,6 +27,7 @@ public final class ScanHints {
     private final Set<Entry> entries = new LinkedHashSet<>();
     private final List<SemiJoin> semiJoins = new ArrayList<>();
     private @Nullable Limit limit;
+    private @Nullable Limit list;
 
     ScanHints(Plan.Scan scan) {
         this.scan = scan;
@@ -57,6 +58,10 @@ public final class ScanHints {
         limit = new Limit(key, arrangement.limit(), arrangement.offset());
     }
 
+    void list(SortKey key, Plan.Arrangement arrangement) {
+        list = new Limit(key, arrangement.limit(), arrangement.offset());
+    }
+
     public List<SemiJoin> semiJoins() {
         return List.copyOf(semiJoins);
     }
@@ -67,10 +72,18 @@ public final class ScanHints {
                 .map(entry -> builder.build(
                         entry.condition, slot -> scan.column(entry.subject != null ? entry.subject : slot)))
                 .toList());
-        return new Binding.ScanBounds(filter, builder.isExact() ? topN(evaluator) : null);
+        TopN exact = builder.isExact() ? topN(limit, evaluator) : null;
+        return new Binding.ScanBounds(filter, exact, exact == null ? listing(evaluator) : null);
     }
 
-    private @Nullable TopN topN(Evaluator evaluator) {
+    private Binding.@Nullable Listing listing(Evaluator evaluator) {
+        TopN order = topN(list, evaluator);
+        return list != null && order != null && evaluator.value(list.rows) instanceof Long rows && rows > 0
+                ? new Binding.Listing(order, rows)
+                : null;
+    }
+
+    private @Nullable TopN topN(@Nullable Limit limit, Evaluator evaluator) {
         if (limit == null || !(evaluator.value(limit.rows) instanceof Long rows)) {
             return null;
         }

@@ -12,11 +12,13 @@ import io.tidewater.pgsql.PgException;
 import io.tidewater.query.system.Mirrored;
 import io.tidewater.query.system.SystemRows;
 import io.tidewater.query.system.SystemScans;
+import io.tidewater.scan.FirstRows;
 import io.tidewater.scan.Scan;
 import io.tidewater.scan.ScanRequest;
 import io.tidewater.scan.cache.BoundedCache.Weighed;
 import io.tidewater.table.filter.Filter;
 import io.tidewater.table.filter.SemiJoin;
+import io.tidewater.table.filter.TopN;
 import io.tidewater.table.schema.Value;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -26,6 +28,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** A plan with its parameters' values, at one position. */
 public final class BoundQuery {
@@ -74,6 +77,11 @@ public final class BoundQuery {
     private final Map<Relation.Table, GatheredRows> gathered;
     private volatile boolean scansArePlanned;
 
+    /** Whether this is one try at a list. */
+    private final boolean isTry;
+
+    private final @Nullable FirstRows firstRows;
+
     public BoundQuery(QueryPlan plan, RunScope scope, Execution execution, RunningQuery running) {
         this(plan, scope, execution, running, Map.of());
     }
@@ -85,6 +93,8 @@ public final class BoundQuery {
             RunningQuery running,
             Map<Relation.Table, GatheredRows> gathered) {
         this.gathered = gathered;
+        isTry = false;
+        firstRows = null;
         this.plan = plan;
         this.scope = scope;
         this.running = running;
@@ -95,6 +105,59 @@ public final class BoundQuery {
             throw DataErrors.judgedEarly(e, plan);
         }
         requests = gathered.isEmpty() ? plan.requests(binding) : plan.requests(narrowedByParts());
+    }
+
+    private BoundQuery(BoundQuery whole, @Nullable FirstRows firstRows) {
+        gathered = whole.gathered;
+        plan = whole.plan;
+        scope = whole.scope;
+        running = whole.running;
+        execution = whole.execution;
+        binding = whole.binding;
+        requests = whole.requests;
+        isTry = true;
+        this.firstRows = firstRows;
+    }
+
+    /** Null unless it is a list that may stop early, and has not tried to. */
+    public Binding.@Nullable Listing listing() {
+        int scan = isTry || !gathered.isEmpty() || scansArePlanned ? -1 : listedScan();
+        return scan < 0 ? null : binding.scans().get(scan).listing();
+    }
+
+    private int listedScan() {
+        for (int scan = 0; scan < binding.scans().size(); scan++) {
+            if (binding.scans().get(scan).listing() != null && plan.requestIndex(scan) >= 0) {
+                return scan;
+            }
+        }
+        return -1;
+    }
+
+    /** The same run of a list, whose scan may stop after about so many rows. If it {@link #lacksRows}, no other route may take it. */
+    public BoundQuery onFirstRows(long rows) {
+        TopN order = Objects.requireNonNull(listing()).order();
+        return new BoundQuery(
+                this, new FirstRows(new TopN(order.columnId(), order.descending(), order.nullsFirst(), rows)));
+    }
+
+    public BoundQuery onAllRows() {
+        return new BoundQuery(this, null);
+    }
+
+    public boolean lacksRows() {
+        return firstRows != null && firstRows.isCut();
+    }
+
+    private List<ScanRequest> withUses() {
+        List<ScanRequest> known = plan.withUses(requests, binding, running);
+        if (firstRows == null) {
+            return known;
+        }
+        List<ScanRequest> cut = new ArrayList<>(known);
+        int listed = plan.requestIndex(listedScan());
+        cut.set(listed, known.get(listed).with(known.get(listed).use().withFirst(firstRows)));
+        return cut;
     }
 
     /** The parts' rows narrow the scans that are joined to them, as the parts' own scans would have. */
@@ -188,9 +251,7 @@ public final class BoundQuery {
     }
 
     private List<Scan> planScans() {
-        List<Scan> mirrored = requests.isEmpty()
-                ? List.of()
-                : scope.snapshot().scan(plan.withUses(requests, binding, running), running);
+        List<Scan> mirrored = requests.isEmpty() ? List.of() : scope.snapshot().scan(withUses(), running);
         List<ScanPlan> all = plan.translation().scans();
         Map<Integer, SystemRows> system = mirrored.size() == all.size()
                 ? Map.of()

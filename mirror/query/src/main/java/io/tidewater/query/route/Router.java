@@ -3,6 +3,7 @@ package io.tidewater.query.route;
 import io.micrometer.core.instrument.Counter;
 import io.tidewater.base.NodeContext;
 import io.tidewater.base.Settings;
+import io.tidewater.dialect.Binding;
 import io.tidewater.engine.Job;
 import io.tidewater.engine.Placement;
 import io.tidewater.engine.QueryEngine;
@@ -49,6 +50,7 @@ public final class Router {
 
     private final QueryEngine engine;
     private final JavaRuns java;
+    private final ListRuns lists;
     private final MaintainedAnswers maintained;
     private final SpreadTotals totals;
     private final SpreadQueries spread;
@@ -65,6 +67,7 @@ public final class Router {
         this.maintained = maintained;
         totals = new SpreadTotals(context, scans, engine);
         java = new JavaRuns(context, engine, new StreamChoice(spread, totals));
+        lists = new ListRuns(context, java);
         this.spread = spread;
         duckDbRuns = context.metrics().counter("duckdb_runs");
         maxJavaRows = context.get(Settings.QUERY_JAVA_ROWS);
@@ -118,6 +121,12 @@ public final class Router {
     }
 
     private Answer answer(BoundQuery query, Route route) {
+        Binding.Listing list = route instanceof Route.Small || route instanceof Route.Middling ? query.listing() : null;
+        if (list != null) {
+            ListRuns.Outcome tried = lists.run(JavaRuns.compiled(query).orElseThrow(), query, list);
+            HeldRows rows = tried.rows();
+            return rows != null ? engine.open(rows, query.running()) : answer(tried.whole(), route);
+        }
         return switch (route) {
             case Route.Small(var compiled) -> {
                 HeldRows rows = java.run(compiled, query, Size.SMALL, () -> true);

@@ -16,6 +16,7 @@ public final class IndexDemand {
     private static final long WINDOW_NANOS = Duration.ofHours(1).toNanos();
     private static final long REPEAT_NANOS = Duration.ofMinutes(1).toNanos();
     private static final int MOST_TRACKED = 1000;
+    private static final double COLUMNS_PER_SCAN = 4;
     private static final long LARGE_TABLE_ROWS = 64_000_000;
 
     /** Four times what a scan of history takes. */
@@ -53,6 +54,15 @@ public final class IndexDemand {
      */
     public void note(IndexRequest want, long sparedRows, long tableRows) {
         add(want, 1, leastAgeNanos(tableRows), Math.min(1, (double) sparedRows / Math.max(1, tableRows)));
+    }
+
+    /** The same for a statement that can have no tenant. A scan of many columns counts as several. */
+    public void noteForSure(IndexRequest want, long sparedRows, int columns, long tableRows) {
+        add(
+                want,
+                tableRows > LARGE_TABLE_ROWS ? RECURRING : 1,
+                0,
+                Math.min(1, (double) sparedRows / Math.max(1, tableRows)) * Math.max(1, columns / COLUMNS_PER_SCAN));
     }
 
     /** This is worth asking for even if it does not recur: a use, a repair, or the index of a column that names many tenants. */

@@ -15,6 +15,9 @@ public final class IndexGain {
     /** An index reads a page for each value, which costs about as much as scanning so many rows. */
     private static final int ROWS_PER_VALUE = 4096;
 
+    /** The requests for the pages of more values take longer than testing a packed column on all nodes. */
+    public static final int MOST_VALUES = 1024;
+
     private IndexGain() {}
 
     /**
@@ -28,7 +31,7 @@ public final class IndexGain {
             return hasNarrowRange(split, filter, condition.column()) ? split.rows() : 0;
         }
         long read = (long) ROWS_PER_VALUE * values;
-        return values > 0 && 2 * read < split.rows() ? split.rows() - read : 0;
+        return values > 0 && values <= MOST_VALUES && 2 * read < split.rows() ? split.rows() - read : 0;
     }
 
     /** Whether the filter fixes more of the start of the column's strings than all of them share, as a prefix does. */

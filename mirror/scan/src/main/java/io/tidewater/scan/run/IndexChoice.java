@@ -1,5 +1,7 @@
 package io.tidewater.scan.run;
 
+import io.tidewater.scan.FirstRows;
+import io.tidewater.scan.ScanRequest;
 import io.tidewater.scan.index.IndexDemand;
 import io.tidewater.scan.index.IndexGain;
 import io.tidewater.scan.page.IndexView;
@@ -17,18 +19,23 @@ import io.tidewater.table.parquet.ParquetWriter;
 import io.tidewater.table.schema.Column;
 import io.tidewater.table.schema.ColumnType.Kind;
 import io.tidewater.table.schema.TableSchema;
+import io.tidewater.table.state.IndexDefinition;
 import io.tidewater.table.state.TableState;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** Decides whether a split is read through an index, and notes the indexes that it would gain from. */
 final class IndexChoice {
     private static final long MOST_ENTRIES = 500_000;
     /** An entry that names a row group costs about as much as scanning this many rows. */
     private static final int ROWS_PER_POINTER = 32;
+
+    /** The same for one in a page that is fetched for a single value. */
+    private static final int ROWS_PER_SCATTERED_ENTRY = 256;
     /** A scan of fewer rows costs less than one request to the store. */
     private static final long WORTH_AN_INDEX = 1_000_000;
 
@@ -91,7 +98,7 @@ final class IndexChoice {
             boolean together = !lookup.index.definition().isChild()
                     || reference.tenantColumnId().isPresent();
             Optional<TableScan> scan = together || areFewOldKeys(lookup.condition, split, reference)
-                    ? scanOf(lookup, split, reference, recent || !together ? PageFinder.ROWS_PER_ENTRY : 2)
+                    ? scanOf(lookup, split, reference, rowsPerEntry(lookup, recent || !together))
                     : Optional.empty();
             if (scan.isPresent()) {
                 int columnId = lookup.condition.column().id();
@@ -113,15 +120,31 @@ final class IndexChoice {
                         && lookups.stream()
                                 .noneMatch(lookup -> lookup.covering
                                         && lookup.condition.column().equals(condition.column()))) {
-                    demand.note(
-                            IndexRequest.want(table.id(), condition.column().id(), heldFor(reference))
-                                    .forRanges(condition.values().listed() < 0),
-                            spared,
-                            table.liveRows());
+                    // A list reads so few rows that it can take their other columns from the table's files.
+                    boolean isList = isListInOrderOf(condition, split, reference.request());
+                    IndexRequest want = IndexRequest.want(
+                                    table.id(), condition.column().id(), isList ? List.of() : heldFor(reference))
+                            .forRanges(condition.values().listed() < 0);
+                    if (isList && !reference.mayServeTenant()) {
+                        demand.noteForSure(want, spared, heldFor(reference).size(), table.liveRows());
+                    } else {
+                        demand.note(want, spared, table.liveRows());
+                    }
                 }
             }
         }
         return Optional.empty();
+    }
+
+    private static int rowsPerEntry(Lookup lookup, boolean isScanCheap) {
+        IndexDefinition index = lookup.index.definition();
+        if (!index.byTenant()
+                && !index.isChild()
+                && !index.commanded()
+                && lookup.condition.values().listed() > IndexGain.MOST_VALUES) {
+            return ROWS_PER_SCATTERED_ENTRY;
+        }
+        return isScanCheap ? PageFinder.ROWS_PER_ENTRY : 2;
     }
 
     /** The first strings with some prefix may be in any file. */
@@ -175,6 +198,12 @@ final class IndexChoice {
         IndexView view = lookup.covering && listed ? lookup.index.view() : lookup.index.viewWithoutTail();
         PageSearch search =
                 PageFinder.ofValues(view, lookup.condition, lookup.covering ? split.filter() : lookup.condition);
+        Split wanted = split;
+        Predicate bound = search == null || lookup.covering ? null : firstOf(search, lookup, split, reference);
+        if (search != null && bound != null) {
+            search = search.narrowed(bound);
+            wanted = split.narrowed(bound);
+        }
         long spared = Math.min(view.coveredRows(), split.rows());
         long most = lookup.covering
                 ? Math.max(PageFinder.FEW_ENTRIES, spared / rowsPerEntry)
@@ -187,13 +216,39 @@ final class IndexChoice {
             return Optional.of(new PageScan(
                     List.of(search), List.of(), split.columns(), Long.MAX_VALUE, caches, reference.reading()));
         }
-        return Optional.ofNullable(search.withRowGroups(split, most, reference.reading()))
+        return Optional.ofNullable(search.withRowGroups(wanted, most, reference.reading()))
                 .map(named -> new SplitScan(
                                 named.split(),
                                 caches.view(split.table()),
                                 reference.reading(),
                                 reference.parts().allSkipped().through(view.describe(false)))
                         .expecting(named.rows()));
+    }
+
+    /** Where a list in the order of the index may be cut, so that only its first rows' groups are read. */
+    private static @Nullable Predicate firstOf(
+            PageSearch search, Lookup lookup, Split split, TableReference reference) {
+        ScanRequest request = reference.request();
+        if (!isListInOrderOf(lookup.condition, split, request)) {
+            return null;
+        }
+        FirstRows first = request.topN() != null
+                ? new FirstRows(request.topN())
+                : request.use().first();
+        return first == null
+                ? null
+                : PageScan.boundOf(List.of(search), first, lookup.condition.column(), reference.reading());
+    }
+
+    /** With any other condition, the first entries could be of rows that fail it, or that the statement may not see. */
+    private static boolean isListInOrderOf(Predicate.Within range, Split split, ScanRequest request) {
+        FirstRows first = request.use().first();
+        TopN order = request.topN() != null ? request.topN() : first != null ? first.order() : null;
+        return order != null
+                && order.columnId() == range.column().id()
+                && order.limit() <= BestRows.MAX_LIMIT
+                && range.values().listed() < 0
+                && split.filter().conditions().count() == 1;
     }
 
     private record Lookup(Predicate.Within condition, IndexedTable.Index index, boolean covering) {

@@ -4,6 +4,7 @@ import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Lists;
 import io.tidewater.base.Work;
 import io.tidewater.scan.Batch;
+import io.tidewater.scan.FirstRows;
 import io.tidewater.scan.ScanCounts;
 import io.tidewater.scan.column.DecodedColumn;
 import io.tidewater.scan.column.ValueSet;
@@ -193,6 +194,32 @@ public final class PageScan implements TableScan {
                     return bound.isSet() ? narrowed(bound.filter(), 2 * topN.limit()) : this;
                 }))
                 .orElse(this);
+    }
+
+    /** Without its later rows, if the request allows that and they are many. Only its pages and tails decide where to cut. */
+    public PageScan first(@Nullable FirstRows first) {
+        Predicate bound = first != null && first.suits(estimatedRows)
+                ? boundOf(searches, first, parts().table().column(first.order().columnId()), reading)
+                : null;
+        return first == null || bound == null
+                ? this
+                : narrowed(bound, 2 * first.order().limit());
+    }
+
+    /** Null if they have too few rows. Otherwise the caller must apply it. */
+    static @Nullable Predicate boundOf(List<PageSearch> searches, FirstRows first, Column column, Reading reading) {
+        var bound = new TopBound(first.order(), column);
+        return Work.<Predicate>ifAffordable(() -> Work.briefly(() -> {
+                    for (PageSearch search : searches) {
+                        search.offerBest(first.order(), column, values -> offer(bound, values, column), reading);
+                    }
+                    if (!bound.isSet()) {
+                        return null;
+                    }
+                    first.noteCut();
+                    return bound.filter();
+                }))
+                .orElse(null);
     }
 
     private static Predicate offer(TopBound bound, ColumnVector values, Column column) {

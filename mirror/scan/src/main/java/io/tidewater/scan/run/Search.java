@@ -39,6 +39,7 @@ final class Search {
     private long rowsRead;
     private long rowsMasked;
     private long rowsFound;
+    private long mostRowsRead = Long.MAX_VALUE;
 
     /** @param maxRows no more rows than this can pass, so that the search may end once it has found them */
     Search(
@@ -120,7 +121,12 @@ final class Search {
     }
 
     private synchronized boolean hasFoundAll() {
-        return rowsFound >= maxRows;
+        return rowsFound >= maxRows || rowsRead >= mostRowsRead;
+    }
+
+    /** It ends early, as if it had found all, once it has read so many rows. */
+    synchronized void stopAfter(long rows) {
+        mostRowsRead = rows;
     }
 
     synchronized ScanCounts counts(ScanCounts unread) {

@@ -1,11 +1,13 @@
 package io.tidewater.scan.run;
 
 import com.google.common.collect.Lists;
+import io.tidewater.scan.FirstRows;
 import io.tidewater.scan.RowTest;
 import io.tidewater.scan.Scan;
 import io.tidewater.scan.ScanRequest;
 import io.tidewater.scan.column.ValueSet;
 import io.tidewater.scan.run.JoinFilters.Reduction;
+import io.tidewater.table.filter.Filter;
 import io.tidewater.table.filter.SemiJoin;
 import io.tidewater.table.parquet.ParquetWriter;
 import io.tidewater.table.schema.Column;
@@ -54,7 +56,13 @@ public final class StatementScans {
         for (int i = 0; i < references.size(); i++) {
             TableReference reference = references.get(i);
             TableScan scan = opened.apply(i);
-            statement.scans.add(scan != null ? scan : sifted(reference.best(reference.open()), reference.request()));
+            statement.scans.add(scan != null ? scan : reference.best(reference.open()));
+        }
+        for (int i = 0; i < references.size(); i++) {
+            if (opened.apply(i) == null) {
+                statement.scans.set(
+                        i, sifted(statement.first(i), references.get(i).request()));
+            }
         }
         statement.reduce(reductions(references));
         for (int i = 0; i < references.size(); i++) {
@@ -69,6 +77,30 @@ public final class StatementScans {
             statement.findAhead(i);
         }
         return Collections.unmodifiableList(statement.scans);
+    }
+
+    /** Beside a tenant or a narrower filter, few of a list's first rows would have partners. */
+    private TableScan first(int index) {
+        TableScan scan = scans.get(index);
+        FirstRows first = references.get(index).request().use().first();
+        if (first == null || !first.suits(scan.estimatedRows())) {
+            return scan;
+        }
+        for (int other = 0; other < scans.size(); other++) {
+            if (other != index
+                    && !Filter.conjuncts(references.get(other).request().filter())
+                            .isEmpty()
+                    && scans.get(other).estimatedRows() < scan.estimatedRows() / 2) {
+                return scan;
+            }
+        }
+        return switch (scan) {
+            case SplitScan unfound
+            when !unfound.awaitsIndex()
+                    && references.get(index).tenantColumnId().isEmpty() -> unfound.findFirst(first);
+            case PageScan pages -> pages.first(first);
+            default -> scan;
+        };
     }
 
     private static TableScan sifted(TableScan scan, ScanRequest request) {

@@ -29,6 +29,7 @@ import org.jspecify.annotations.Nullable;
  * @param needed the ids of all columns that the statement reads of it
  * @param tenantColumnId the column that finds a tenant's rows, by its own values or by a parent's
  * @param servesTenant whether any table of the statement has such a column. Such a statement asks for no other index.
+ * @param mayServeTenant whether any of its tables is searched for a list of values, as it would be for a tenant
  * @param indexes absent for a feed
  */
 public record TableReference(
@@ -36,6 +37,7 @@ public record TableReference(
         ImmutableIntArray needed,
         OptionalInt tenantColumnId,
         boolean servesTenant,
+        boolean mayServeTenant,
         TableParts parts,
         @Nullable IndexedTable indexes,
         TableCaches caches,
@@ -67,8 +69,9 @@ public record TableReference(
                         request.columnIds().stream(), joinColumns.stream().map(Column::id))
                 .toList();
         var wider = ScanRequest.of(request.tableId(), ids, request.filter());
-        TableScan scan =
-                new TableReference(wider, needed, tenantColumnId, servesTenant, parts, indexes, caches, reading).open();
+        TableScan scan = new TableReference(
+                        wider, needed, tenantColumnId, servesTenant, mayServeTenant, parts, indexes, caches, reading)
+                .open();
         if (scan instanceof SplitScan unfound) {
             if (unfound.rowsRead() > MOST_ROWS_FOR_A_LIST) {
                 return null;

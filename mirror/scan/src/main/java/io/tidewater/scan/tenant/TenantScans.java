@@ -134,10 +134,20 @@ public final class TenantScans {
                 needed.get(index),
                 tenantColumnId,
                 servesTenant,
+                namesValues(),
                 parts.get(index),
                 reference == null ? null : reference.table,
                 caches,
                 reading);
+    }
+
+    private boolean namesValues() {
+        for (Reference reference : references) {
+            if (reference != null && (reference.descent != null || reference.tenants != null)) {
+                return true;
+            }
+        }
+        return false;
     }
 
     private @Nullable TableScan scanOf(int index) {
@@ -300,7 +310,12 @@ public final class TenantScans {
     private void readOwn(Reference reference, OwnSearch own) {
         PageScan scan = scanOf(reference, own.searches(), own.others(), Long.MAX_VALUE);
         TopN topN = reference.request.topN();
-        reference.scan = topN == null ? scan : scan.best(topN).held(joinColumns(reference));
+        // Beside a narrower table, few of its first rows would have partners.
+        boolean leads = Arrays.stream(references)
+                .noneMatch(other -> other != null && other.scan != null && other.tenants != null);
+        reference.scan = topN == null
+                ? scan.first(leads ? reference.request.use().first() : null)
+                : scan.best(topN).held(joinColumns(reference));
         reference.descent = Descent.from(reference, own.column());
         if (own.isOfOneColumn()) {
             reference.tenants = own.tenants();

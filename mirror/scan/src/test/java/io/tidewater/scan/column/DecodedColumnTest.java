@@ -203,7 +203,7 @@ class DecodedColumnTest {
             assertThat(form.nulls()).isEqualTo(vector.nulls());
         }
         // Codes and their dictionary are packed apart, and constant codes need no bytes.
- assertThat(packedAgain.get()).isBetween(vector instanceof LongVector ? 1 : 0, 2);
+        assertThat(packedAgain.get()).isBetween(vector instanceof LongVector ? 1 : 0, 2);
         return forms;
     }
 
