@@ -158,7 +158,14 @@ final class Preparation {
         caches.runPages()
                 .keeper()
                 .prepare(history.version().tables(), version.tables(), Set.copyOf(caches.inUse(after::has)), limit);
-        warmer.fetch(files(tables, added));
+        List<List<Part>> whole = new ArrayList<>();
+        for (int i = 0; i < tables.size(); i++) {
+            TableParts table = tables.get(i);
+            whole.add(added.get(i).stream()
+                    .filter(part -> warmer.fetchesWhole(table, part))
+                    .toList());
+        }
+        warmer.fetch(files(tables, whole));
         decode(warmer, tables, added);
         tables.forEach(warmer::fetchDeletes);
         prepareIndexes(after);

@@ -13,6 +13,8 @@ final class MaskHistory implements Weighed {
     /** Enough for the batches that are resolved ahead of the served one, that one, and a few long reads. */
     static final int KEPT = 7;
 
+    private static final long NEVER = Long.MIN_VALUE;
+
     /** The rows that are hidden after every batch from {@code from} to {@code through}; null for none. */
     record Resolved(long from, long through, long @Nullable [] hidden) {}
 
@@ -21,8 +23,25 @@ final class MaskHistory implements Weighed {
     /** The most recently used last. */
     private final List<Resolved> kept = new ArrayList<>(KEPT + 1);
 
+    /** The latest that a query has asked about. A lost update only costs a mask that is made ahead. */
+    private volatile long askedBatch = NEVER;
+
     MaskHistory(int rows) {
         this.rows = rows;
+    }
+
+    void noteAsked(long batch) {
+        if (askedBatch < batch) {
+            askedBatch = batch;
+        }
+    }
+
+    /** Whether it has no mask yet, or queries ask for one at nearly every batch. */
+    boolean isWantedAt(long batch) {
+        if (askedBatch == NEVER) {
+            askedBatch = batch;
+        }
+        return batch - askedBatch <= KEPT;
     }
 
     /** The mask of the batch or, failing that, the nearest earlier one. */

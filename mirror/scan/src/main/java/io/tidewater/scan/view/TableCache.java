@@ -130,6 +130,7 @@ public final class TableCache {
 
     /** For a lookup, which it notes. Not for a feed. */
     public PendingKeys pendingKeys(TableParts parts) {
+        usage.noteLookup();
         PendingKeys known = pendingKeys;
         if (known == null || !known.isOf(parts)) {
             known = new PendingKeys(parts, known);

@@ -332,6 +332,19 @@ public final class TableView {
             return hideRewritten(group, initiallyHidden(group), appliedBatch);
         }
         MaskHistory history = group.cached().masks();
+        history.noteAsked(batch);
+        return advanced(group, history);
+    }
+
+    /** Makes the mask before any query asks, unless none has lately. */
+    void maskAhead(Group group) {
+        MaskHistory history = group.cached().masks();
+        if (sharesMasks && history.isWantedAt(batch)) {
+            var _ = advanced(group, history);
+        }
+    }
+
+    private long @Nullable [] advanced(Group group, MaskHistory history) {
         MaskHistory.Resolved known = history.nearest(batch);
         if (known != null && known.through() >= batch) {
             return known.hidden();

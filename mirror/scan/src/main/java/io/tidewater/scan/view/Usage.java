@@ -20,6 +20,9 @@ public final class Usage {
     /** One scan may be a stray; this many within two periods are a habit. */
     private static final int HABIT = 3;
 
+    /** Scans that fill a period within this time come more often than batches do. */
+    private static final long FREQUENT_NANOS = Duration.ofSeconds(5).toNanos();
+
     public record Need(Kind kind, int columnId) {
         public static final Need MASKS = new Need(Kind.MASKS, 0);
 
@@ -47,6 +50,7 @@ public final class Usage {
         long periodStart;
         int scans;
         int earlierScans;
+        long earlierNanos;
         Habit habit = Habit.NONE;
         Habit earlierHabit = Habit.NONE;
 
@@ -54,11 +58,18 @@ public final class Usage {
             periodStart = now;
         }
 
+        boolean isFrequent(long now) {
+            return at(now).earlierScans >= SCANS_PER_PERIOD
+                    && earlierNanos <= FREQUENT_NANOS
+                    && now - periodStart <= FREQUENT_NANOS;
+        }
+
         Demand at(long now) {
             long elapsed = now - periodStart;
             if (elapsed > PERIOD_NANOS || scans >= SCANS_PER_PERIOD) {
                 boolean forgotten = elapsed > 2 * PERIOD_NANOS;
                 earlierScans = forgotten ? 0 : scans;
+                earlierNanos = elapsed;
                 earlierHabit = forgotten ? Habit.NONE : habit;
                 scans = 0;
                 habit = Habit.NONE;
@@ -72,10 +83,12 @@ public final class Usage {
             Comparator.comparing(Need::kind).thenComparingInt(Need::columnId);
 
     private final Environment environment;
+    private final Demand lookups;
     private final Map<Need, Demand> demands = new TreeMap<>(ORDER);
 
     public Usage(Environment environment) {
         this.environment = environment;
+        lookups = new Demand(environment.nanoTime());
     }
 
     /** @param recency that of the oldest of the groups for which the scan has had these needs so far */
@@ -86,6 +99,19 @@ public final class Usage {
             demand.scans += firstOfScan ? 1 : 0;
             demand.habit = demand.habit.widenedTo(new Habit(recency, groups));
         }
+    }
+
+    synchronized void noteLookup() {
+        lookups.at(environment.nanoTime()).scans++;
+    }
+
+    synchronized boolean hasFrequentLookups() {
+        return lookups.isFrequent(environment.nanoTime());
+    }
+
+    synchronized boolean isFrequent(Need need) {
+        Demand demand = demands.get(need);
+        return demand != null && demand.isFrequent(environment.nanoTime());
     }
 
     synchronized Map<Need, Habit> habits() {

@@ -38,6 +38,8 @@ public final class Warmer {
     /** Masks are kept current for at most this many of a table's newest row groups. */
     private static final int MAX_MASKED_GROUPS = 4096;
 
+    private static final int FEW_MASKED_GROUPS = 32;
+
     private final TableCaches caches;
     private final Storage storage;
     private final Environment environment;
@@ -78,7 +80,9 @@ public final class Warmer {
         for (TableParts table : tables) {
             TableCache cache = caches.of(table.table().schema().id());
             for (Part part : table.matching(rows -> cache.isRecent(rows.recency()))) {
-                if (part instanceof Part.Target && part.file().length() > CachedBytes.BLOCK_BYTES) {
+                if (part instanceof Part.Target
+                        && fetchesWhole(table, part)
+                        && part.file().length() > CachedBytes.BLOCK_BYTES) {
                     missing.add(Map.entry(
                             part.recency(), cache.file(part, table.table().schema())));
                 }
@@ -98,6 +102,16 @@ public final class Warmer {
         if (storage.diskProblem().isEmpty()) {
             fetch(fitting);
         }
+    }
+
+    /** Tenants read their indexes, and scans only some columns. So such a table's large files are wanted whole only by lookups. */
+    public boolean fetchesWhole(TableParts table, Part part) {
+        return !(part instanceof Part.Target)
+                || part.file().length() <= CachedBytes.BLOCK_BYTES
+                || table.version().stream()
+                        .flatMap(version -> version.indexes().values().stream())
+                        .noneMatch(index -> index.definition().byTenant())
+                || caches.view(table.table()).usage().hasFrequentLookups();
     }
 
     /** Loads the stored deletes of the target files that queries have opened. A run may lead to any file, so with an index it loads all that fit. */
@@ -127,6 +141,7 @@ public final class Warmer {
         TableView view = caches.view(table);
         Map<Need, Habit> habits = view.usage().habits();
         long budget = storage.pieces().budget().capacityBytes() / CACHE_SHARE;
+        parts.forEach(view::readIndexAhead);
         for (Part part : parts) {
             if (budget < 0 || isOverdue()) {
                 return;
@@ -135,8 +150,12 @@ public final class Warmer {
             if (part instanceof Part.Pending && caches.of(table.schema().id()).hasLookups()) {
                 view.makeKeyBloom(part);
             }
-            for (Column column : table.schema().columns()) {
-                if (reaches(habits, new Need(Need.Kind.VALUES, column.id()), part) && !isOverdue()) {
+            List<Column> needed = table.schema().columns().stream()
+                    .filter(column -> reaches(habits, new Need(Need.Kind.VALUES, column.id()), part))
+                    .toList();
+            view.readAhead(groups, needed);
+            for (Column column : needed) {
+                if (!isOverdue()) {
                     budget -= (long) BYTES_PER_VALUE * part.rows();
                     boolean indexed = reaches(habits, new Need(Need.Kind.INDEX, column.id()), part);
                     groups.forEach(group -> prepare(group, column, indexed));
@@ -146,8 +165,8 @@ public final class Warmer {
     }
 
     /**
-     * Brings the masks that the view's scans habitually need up to its position. A mask costs no less ahead than on demand,
-     * so a scan that picks a few groups from a long history gets only about as many of the newest.
+     * Brings the masks that the view's scans habitually need up to its position. One step over many batches costs less than a step for
+     * each, so only scans that come more often get many. One that picks a few groups from a long history gets about as many of the newest.
      */
     public void mask(TableParts table) {
         TableView view = caches.view(table.table());
@@ -155,14 +174,15 @@ public final class Warmer {
         if (habit == null) {
             return;
         }
-        int budget = Math.min(2 * habit.groups(), MAX_MASKED_GROUPS);
+        int budget = Math.min(
+                2 * habit.groups(), view.usage().isFrequent(Need.MASKS) ? MAX_MASKED_GROUPS : FEW_MASKED_GROUPS);
         for (Part part : table.matching(rows -> rows.recency() >= habit.reach()).reversed()) {
             if (view.file(part).isOpen()) {
                 for (Group group : view.groups(part)) {
                     if (budget-- == 0 || isOverdue()) {
                         return;
                     }
-                    view.hidden(group);
+                    view.maskAhead(group);
                 }
             }
         }
