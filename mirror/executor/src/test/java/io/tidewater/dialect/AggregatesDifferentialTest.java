@@ -133,8 +133,9 @@ class AggregatesDifferentialTest {
             true  | SELECT k.word, count(*) FROM readings r LEFT JOIN readings k ON k.id = r.small AND k.id < 9 GROUP BY 1
             true  | SELECT count(*) FROM readings r WHERE NOT EXISTS (SELECT FROM readings k WHERE k.id = r.small AND k.id < 9)
             true  | WITH t AS (SELECT small, count(*) AS n FROM readings GROUP BY 1) SELECT * FROM t WHERE n = (SELECT max(n) FROM t)
-            false | SELECT k.id, count(*) FROM readings k LEFT JOIN readings r ON k.id = r.small WHERE k.id < 20 GROUP BY 1
-            false | SELECT count(*) FROM readings k WHERE k.id < 20 AND k.id IN (SELECT small + 0 FROM readings) GROUP BY ROLLUP (part)
+            true  | SELECT k.id, count(*) FROM readings k LEFT JOIN readings r ON k.id = r.small WHERE k.id < 20 GROUP BY 1
+            true  | SELECT count(*) FROM readings k WHERE k.id < 20 AND k.id IN (SELECT small + 0 FROM readings) GROUP BY ROLLUP (part)
+            false | SELECT k.id, count(*) FROM readings k FULL JOIN readings r ON k.id = r.small GROUP BY 1
             false | SELECT sum(n) FROM (SELECT count(*) OVER (PARTITION BY part) AS n FROM readings) t
             true  | SELECT sum(id) FROM (SELECT id FROM readings ORDER BY x, id LIMIT 150) t
             false | SELECT count(*) FROM (SELECT id FROM readings LIMIT 150) t

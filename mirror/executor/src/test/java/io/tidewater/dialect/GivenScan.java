@@ -1,5 +1,6 @@
 package io.tidewater.dialect;
 
+import java.util.concurrent.atomic.AtomicLong;
 import io.tidewater.scan.Batch;
 import io.tidewater.scan.Scan;
 import io.tidewater.scan.ScanCounts;
@@ -13,7 +14,11 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 
 /** A scan of rows that a test has made. */
-record GivenScan(List<Batch> batches) implements Scan {
+record GivenScan(List<Batch> batches, AtomicLong streamedRows) implements Scan {
+    GivenScan(List<Batch> batches) {
+        this(batches, new AtomicLong());
+    }
+
     /** Overwrites all that a transient cursor may, and is longer than its rows. */
     private static final class ReusedColumn {
         private static final int ROOM = 256;
@@ -66,6 +71,7 @@ record GivenScan(List<Batch> batches) implements Scan {
                     if (batch == null) {
                         return null;
                     }
+                    streamedRows.addAndGet(batch.size());
                     List<ColumnVector> columns = new ArrayList<>();
                     for (ColumnVector column : batch.columns()) {
                         if (buffers.size() == columns.size()) {

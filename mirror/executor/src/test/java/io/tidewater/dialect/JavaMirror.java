@@ -1,5 +1,6 @@
 package io.tidewater.dialect;
 
+import java.util.concurrent.atomic.AtomicLong;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Lists;
@@ -41,6 +42,7 @@ final class JavaMirror extends DuckDbMirror {
     private static final int UNUSED_ENTRIES = 3;
 
     private final Multiset<String> leftToDuckDb = TreeMultiset.create();
+    private final AtomicLong streamedRows = new AtomicLong();
     private Schedule schedule;
     private int runs;
     private int streamedRuns;
@@ -61,6 +63,11 @@ final class JavaMirror extends DuckDbMirror {
 
     int runsLeftToDuckDb() {
         return leftToDuckDb.size();
+    }
+
+    /** How many have been taken block by block. */
+    long streamedRows() {
+        return streamedRows.get();
     }
 
     int streamedRuns() {
@@ -98,7 +105,7 @@ final class JavaMirror extends DuckDbMirror {
         Streams chosen = query.streams(all::get, _ -> true);
         List<Scan> dealt = IntStream.range(0, all.size())
                 .mapToObj(index -> chosen.contains(index)
-                        ? new GivenScan(schedule.order().apply(((GivenScan) all.get(index)).batches()))
+                        ? new GivenScan(schedule.order().apply(((GivenScan) all.get(index)).batches()), streamedRows)
                         : all.get(index))
                 .toList();
         Streams streams = query.streams(dealt::get, _ -> true);

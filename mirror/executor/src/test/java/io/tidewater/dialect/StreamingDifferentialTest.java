@@ -67,11 +67,12 @@ class StreamingDifferentialTest {
             p.id = c.parent; p.far = c.far; p.token = c.token; p.code = c.code; p.half = c.half; p.id = c.parent AND p.code = c.code;
             p.id = c.parent AND p.weight > c.quantity; p.id = c.parent AND p.region <> 'region 1'""";
 
-    private static final String KIND_JOINS = """
+    private static final String PLAIN_KIND_JOINS = """
             JOIN kinds k ON k.id = p.kind; LEFT JOIN kinds k ON k.id = p.kind; JOIN kinds k ON k.kind = p.kind; LEFT JOIN kinds k ON k.kind = c.quantity;
             JOIN kinds k ON c.amount >= k.low AND c.amount < k.low + 30; JOIN kinds k ON k.id = 3;
-            JOIN (SELECT kind, min(name) AS name, min(id) AS id FROM kinds GROUP BY 1) k ON k.kind = c.quantity;
-            LEFT JOIN LATERAL (SELECT * FROM kinds WHERE kind = p.kind ORDER BY id DESC LIMIT 1) k ON true""";
+            JOIN (SELECT kind, min(name) AS name, min(id) AS id FROM kinds GROUP BY 1) k ON k.kind = c.quantity""";
+
+    private static final String KIND_JOINS = PLAIN_KIND_JOINS + "; LEFT JOIN LATERAL (SELECT * FROM kinds WHERE kind = p.kind ORDER BY id DESC LIMIT 1) k ON true";
 
     private static final String CONDITIONS = """
             true; true; c.quantity > 4; c.category LIKE '%o%'; c.amount > p.weight OR c.flag; c.id + 0 > 2900; c.id + 0 < 0; upper(c.sku) < 'SKU-5' AND NOT c.flag;
@@ -92,7 +93,8 @@ class StreamingDifferentialTest {
             sum(c.amount * c.quantity - p.weight); sum(c.amount::float8 * 0 + c.x * k.id); sum(c.span); min(c.amount); max(c.big); max(c.x); min(c.at); max(p.at);
             max(c.uneven); min(c.wide); max(c.sku); min(k.name); bool_and(c.flag); max(CASE WHEN c.id > 1500 THEN c.amount ELSE 0.005 END);
             sum(CASE WHEN c.flag THEN c.amount ELSE 0 END); count(DISTINCT ?); count(DISTINCT ?); count(DISTINCT c.loose); sum(DISTINCT c.quantity);
-            percentile_cont(0.5) WITHIN GROUP (ORDER BY c.x); percentile_disc(0.9) WITHIN GROUP (ORDER BY c.far DESC)""";
+            percentile_cont(0.5) WITHIN GROUP (ORDER BY c.x); percentile_disc(0.9) WITHIN GROUP (ORDER BY c.far DESC);
+            percentile_disc(0.3) WITHIN GROUP (ORDER BY c.amount); percentile_cont(0.6) WITHIN GROUP (ORDER BY c.span); mode() WITHIN GROUP (ORDER BY c.sku)""";
 
     private static TestPostgres server;
     private static Connection postgres;
@@ -122,6 +124,41 @@ class StreamingDifferentialTest {
     @Test
     void drawnTopRowsAreThoseOfPostgres() {
         assertStreamedAlike(drawn(QUERIES / 2, StreamingDifferentialTest::topRows));
+    }
+
+    @Test
+    void childrenAreStreamedFromThePaddedSideOfAJoin() {
+        assertChildrenStreamedAlike(drawn(QUERIES / 2, random -> grouping(random, "FROM %s %s WHERE %s".formatted(
+                pick(random, "parents p LEFT JOIN children c ON ?; children c RIGHT JOIN parents p ON ?; parents p LEFT JOIN children c ON c.id % 7 = 0 AND c.parent < 200 AND ?")
+                        .replace("?", pick(random, PARENT_KEYS)),
+                pick(random, PLAIN_KIND_JOINS),
+                pick(random, "true; true; c.id IS NULL; coalesce(c.quantity, 9) > 4; p.kind < 6")))));
+    }
+
+    @Test
+    void theArmsOfAUnionAreStreamedInTurn() {
+        assertChildrenStreamedAlike(drawn(QUERIES / 3, random -> grouping(random, from(random, PLAIN_KIND_JOINS).replace(
+                "FROM children c",
+                pick(random, """
+                        FROM (SELECT * FROM children WHERE flag UNION ALL SELECT * FROM children WHERE id % 3 = 0) c;
+                        FROM (TABLE children UNION ALL SELECT * FROM children WHERE id + 0 < 0 UNION ALL SELECT * FROM children WHERE id > 2900) c""")))));
+    }
+
+    @Test
+    void aCorrelatedGroupingStreamsItsScanForAllOuterRows() {
+        assertChildrenStreamedAlike(drawn(QUERIES / 2, random -> pick(random, """
+                        SELECT p.id, (SELECT %s FROM children c, kinds k WHERE k.id = c.quantity AND %s) FROM parents p;
+                        SELECT p.id, l.* FROM parents p, LATERAL (SELECT c.flag, k.name, %s FROM children c, kinds k WHERE k.id = c.quantity AND %s GROUP BY 1, 2) l;
+                        SELECT p.kind, count(l.v), count(*) FROM parents p LEFT JOIN LATERAL (SELECT %s AS v FROM children c, kinds k WHERE k.id = 1 AND %s) l ON true GROUP BY 1""")
+                .formatted(
+                        Stream.generate(() -> pick(random, AGGREGATES)).filter(call -> call.contains("c.") && !call.contains("?")).findFirst().orElseThrow(),
+                        pick(random, PARENT_KEYS))));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"half IN (SELECT half", "id NOT IN (SELECT parent", "code NOT IN (SELECT coalesce(code, '')", "id > ALL (SELECT quantity"})
+    void theValuesOfAnInAreStreamedIntoASet(String test) {
+        assertChildrenStreamedAlike(List.of(Probe.of("SELECT id FROM parents WHERE " + test + " FROM children WHERE id % 11 = 0)")));
     }
 
     @ParameterizedTest
@@ -167,6 +204,10 @@ class StreamingDifferentialTest {
     }
 
     private static String grouping(Random random) {
+        return grouping(random, from(random));
+    }
+
+    private static String grouping(Random random, String from) {
         int keys = random.nextInt(4);
         String by = IntStream.rangeClosed(1, keys).mapToObj(String::valueOf).collect(Collectors.joining(", "));
         return "SELECT %s %s %s"
@@ -177,7 +218,7 @@ class StreamingDifferentialTest {
                                                 .limit(keys),
                                         Stream.generate(() -> aggregate(random)).limit(1 + random.nextInt(4)))
                                 .collect(Collectors.joining(", ")),
-                        from(random),
+                        from,
                         keys == 0 ? "" : random.nextInt(8) == 0 ? "GROUP BY ROLLUP (" + by + ")" : "GROUP BY " + by);
     }
 
@@ -201,17 +242,28 @@ class StreamingDifferentialTest {
     }
 
     private static String from(Random random) {
+        return from(random, KIND_JOINS);
+    }
+
+    private static String from(Random random, String kindJoins) {
         return "FROM children c %s parents p ON %s %s WHERE %s"
                 .formatted(
                         pick(random, "JOIN; LEFT JOIN"),
                         pick(random, PARENT_KEYS),
-                        pick(random, KIND_JOINS),
+                        pick(random, kindJoins),
                         pick(random, CONDITIONS));
     }
 
     private static List<Probe> drawn(int count, Function<Random, String> query) {
         var random = new Random(SEED);
         return Stream.generate(() -> Probe.of(query.apply(random))).limit(count).toList();
+    }
+
+    /** The other tables have 300 rows at most, and some filters of the children are their scans' own. */
+    private static void assertChildrenStreamedAlike(List<Probe> queries) {
+        long before = mirror.streamedRows();
+        assertStreamedAlike(queries);
+        assertThat(mirror.streamedRows() - before).isGreaterThan(1000L * (SCHEDULES + 1) * queries.size());
     }
 
     private static void assertStreamedAlike(List<Probe> queries) {
@@ -224,15 +276,20 @@ class StreamingDifferentialTest {
 
     private static void assertStreamedAlike(List<Probe> queries, Map<Probe, Answer> expected, Schedule schedule) {
         mirror.follow(schedule);
-        int before = mirror.streamedRuns();
-        Verdicts verdicts = Verdicts.of(queries, expected::get, query -> mirror.answer(query, ZoneId.of(ZONE)), 0);
+        Verdicts verdicts = Verdicts.of(queries, expected::get, StreamingDifferentialTest::streamedAnswer, 0);
 
         assertThat(verdicts.wrong()).isEmpty();
         assertThat(verdicts.same())
                 .as("%s %s", verdicts.refused(), verdicts.failedAlike())
                 .isEqualTo(queries.size());
-        assertThat(mirror.streamedRuns() - before).isEqualTo(queries.size());
         assertThat(mirror.runsLeftToDuckDb()).isZero();
+    }
+
+    private static Answer streamedAnswer(Probe query) {
+        int before = mirror.streamedRuns();
+        Answer answer = mirror.answer(query, ZoneId.of(ZONE));
+        assertThat(mirror.streamedRuns()).as(query.sql()).isEqualTo(before + 1);
+        return answer;
     }
 
     private static String pick(Random random, String choices) {

@@ -1,5 +1,7 @@
 package io.tidewater.dialect.divide;
 
+import io.tidewater.dialect.syntax.Query;
+import com.google.common.collect.Lists;
 import io.tidewater.dialect.analysis.scope.Sequence;
 import io.tidewater.dialect.plan.Aggregate;
 import io.tidewater.dialect.plan.Barrier;
@@ -17,10 +19,19 @@ import java.util.stream.Stream;
 /**
  * The input of a grouping or a select, if it can be computed again and again on any thread, each time for some rows of one scan.
  *
- * @param divisible the scans for which that gives each of its rows once
  * @param all the scans that it reads
  */
-public record BatchwiseInput(List<Plan.Scan> divisible, List<Plan.Scan> all) {
+public record BatchwiseInput(List<Way> ways, List<Plan.Scan> all) {
+    private static final int MOST_WAYS = 16;
+
+    /**
+     * One way to get each of its rows once.
+     *
+     * @param scans are taken in turn. There is one for each arm of a UNION ALL.
+     * @param pads whether the scan is on the padded side of an outer join. The other side's rows without a partner then come last.
+     */
+    public record Way(List<Plan.Scan> scans, boolean pads) {}
+
     /**
      * @param query the whole, in which a divisible scan stands only once
      * @param from the input of its reader
@@ -41,8 +52,8 @@ public record BatchwiseInput(List<Plan.Scan> divisible, List<Plan.Scan> all) {
             }
         });
         return Optional.of(new BatchwiseInput(
-                divisible(from)
-                        .filter(scan -> Collections.frequency(places, scan) == 1)
+                ways(from).stream()
+                        .filter(way -> way.scans.stream().allMatch(scan -> Collections.frequency(places, scan) == 1))
                         .toList(),
                 steps.stream()
                         .filter(Plan.Scan.class::isInstance)
@@ -61,19 +72,33 @@ public record BatchwiseInput(List<Plan.Scan> divisible, List<Plan.Scan> all) {
         return part.isCallOf(Core.IN_ARRAY) && !part.children().getLast().isKnownEarly();
     }
 
-    private static Stream<Plan.Scan> divisible(Plan step) {
+    private static List<Way> ways(Plan step) {
         return switch (step) {
-            case Plan.Scan scan -> Stream.of(scan);
-            case Plan.Join join ->
+            case Plan.Scan scan -> List.of(new Way(List.of(scan), false));
+            case Plan.Join join when !join.keepsLeft() || !join.keepsRight() ->
                 Stream.concat(
-                        join.keepsRight() ? Stream.empty() : divisible(join.left()),
-                        join.keepsLeft() || join.isLateral() ? Stream.empty() : divisible(join.right()));
-            case Plan.Select select when takesEachRowAlone(select) -> divisible(select.from());
-            default -> Stream.empty();
+                                ofSide(join.left(), join.keepsRight()),
+                                join.isLateral() ? Stream.empty() : ofSide(join.right(), join.keepsLeft()))
+                        .toList();
+            case Plan.Select select when takesEachRowAlone(select) -> ways(select.from());
+            case Plan.Combination both when both.operator() == Query.SetOperator.UNION && both.all() ->
+                Lists.cartesianProduct(unpadded(both.left()), unpadded(both.right())).stream()
+                        .limit(MOST_WAYS)
+                        .map(arms -> new Way(arms.stream().flatMap(arm -> arm.scans.stream()).toList(), false))
+                        .toList();
+            default -> List.of();
         };
     }
 
-    private static boolean takesEachRowAlone(Plan.Select select) {
+    private static Stream<Way> ofSide(Plan side, boolean isPadded) {
+        return isPadded ? unpadded(side).stream().map(way -> new Way(way.scans, true)) : ways(side).stream();
+    }
+
+    private static List<Way> unpadded(Plan step) {
+        return ways(step).stream().filter(way -> !way.pads).toList();
+    }
+
+    public static boolean takesEachRowAlone(Plan.Select select) {
         return !Barrier.cutsRows(select)
                 && select.arrangement().distinctOn().isEmpty()
                 && select.arrangement().order().isEmpty()

@@ -32,9 +32,10 @@ interface Accumulator {
 
     /** One that keeps copies of the rows that may matter. Empty if the call needs its rows in an order, or all of them as they are. */
     static Optional<Supplier<Accumulator>> keeping(Aggregate call, GroupedFunction function) {
-        if (function instanceof Percentile percentile) {
-            return Optional.<Supplier<Accumulator>>of(() -> new RankedValues(percentile))
-                    .filter(_ -> RankedValues.suits(call));
+        if (function instanceof Percentile percentile && RankedValues.suits(call)) {
+            return Optional.of(() -> new RankedValues(percentile));
+        } else if (GroupedFunction.findsItsOrder(call)) {
+            return Optional.of(() -> new AllRows(function));
         } else if (call.clauses().distinct()) {
             return Optional.<Supplier<Accumulator>>of(() -> DecidingRows.distinct(function))
                     .filter(_ -> Totals.canKeep(call) && call.order().isEmpty());

@@ -21,9 +21,7 @@ final class KeptRows {
             if (i == columns.size()) {
                 columns.add(Appender.of(inputs.get(i).representation(), rows.length));
             }
-            for (int row : rows) {
-                columns.get(i).add(inputs.get(i), row);
-            }
+            columns.get(i).addAll(inputs.get(i).take(rows));
         }
         if (size + rows.length > groups.length) {
             groups = Arrays.copyOf(groups, 2 * size + rows.length);

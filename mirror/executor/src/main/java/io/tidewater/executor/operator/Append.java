@@ -1,5 +1,6 @@
 package io.tidewater.executor.operator;
 
+import java.util.Set;
 import io.tidewater.dialect.plan.Slot;
 import io.tidewater.executor.operator.ColumnGroup.Access;
 import java.util.ArrayList;
@@ -11,8 +12,12 @@ final class Append implements Operator {
     private final List<Operator> arms;
     private final Slot[] slots;
 
+    /** For each arm, the indexes of the scans that it reads. */
+    private final List<Set<Integer>> scans;
+
     /** @param arms either all or none of them give their rows owners */
-    Append(List<Operator> arms, Slot[] slots) {
+    Append(List<Operator> arms, Slot[] slots, List<Set<Integer>> scans) {
+        this.scans = scans;
         this.arms = arms;
         this.slots = slots;
     }
@@ -36,6 +41,11 @@ final class Append implements Operator {
 
     @Override
     public RowSet run(QueryRun run, RowSet outer, @Nullable Prefix prefix) {
+        for (int arm = 0; arm < scans.size(); arm++) {
+            if (run.streamsOneOf(scans.get(arm))) {
+                return arms.get(arm).run(run, outer, prefix);
+            }
+        }
         List<RowSet> parts = new ArrayList<>(arms.size());
         long size = 0;
         for (Operator arm : arms) {

@@ -1,5 +1,6 @@
 package io.tidewater.executor.operator;
 
+import java.util.Objects;
 import io.tidewater.dialect.plan.Slot;
 import io.tidewater.executor.vector.Arena;
 import io.tidewater.executor.vector.Codes;
@@ -79,12 +80,17 @@ final class ColumnGroup {
         padded = pads || parent.padded;
     }
 
-    static ColumnGroup of(Slot[] slots, int size, Vector[] vectors) {
+    static ColumnGroup of(Slot[] slots, int size, @Nullable Vector[] vectors) {
         var group = new ColumnGroup(slots, size, Access.STORED_ROWS, (_, _, _) -> {
             throw new IllegalStateException("All its columns are made");
         });
         group.vectors = vectors;
         return group;
+    }
+
+    /** Of one whose columns are all made. */
+    ColumnGroup copy() {
+        return of(slots, size, Objects.requireNonNull(vectors));
     }
 
     /** @param pads whether -1 may stand for a row of nulls */

@@ -63,8 +63,9 @@ public final class CompiledQuery {
         outputs = query.slots().toArray(Slot[]::new);
         operands = compiler.operands();
         places = compiler.places();
-        sites = compiler.sites();
-        streamable = Suppliers.memoize(() -> Streams.candidates(query, scans, sites));
+        List<Streams.Site> all = compiler.sites();
+        sites = all.stream().filter(site -> !site.correlated()).toList();
+        streamable = Suppliers.memoize(() -> Streams.candidates(query, scans, all));
     }
 
     /** @throws NotCompilable if it has a part that only DuckDB can run */

@@ -1,5 +1,6 @@
 package io.tidewater.executor.operator;
 
+import io.tidewater.executor.vector.Selections;
 import com.google.common.collect.Lists;
 import io.tidewater.base.Work;
 import io.tidewater.dialect.plan.Aggregate;
@@ -94,8 +95,11 @@ final class GroupBy implements Operator, Folding {
     @Override
     public RowSet run(QueryRun run, RowSet outer, @Nullable Prefix prefix) {
         Folded streamed = run.streamed(this);
-        if (streamed != null) {
-            return streamed.rows(run);
+        RowSet folded = correlated && streamed instanceof StreamedScan scan
+                ? scan.rowsFor(outer, run)
+                : streamed == null ? null : streamed.rows(run);
+        if (folded != null) {
+            return folded;
         }
         var all = new AllSets(outer, false);
         all.add(input.run(run, outer, null), run);
@@ -105,12 +109,12 @@ final class GroupBy implements Operator, Folding {
 
     /** Whether its rows may come block by block. */
     boolean canFold() {
-        return !correlated && aggregates.takeBatches();
+        return aggregates.takeBatches();
     }
 
     @Override
     public Partial begin(QueryRun run) {
-        return new AllSets(RowSet.ONE_ROW, true);
+        return new AllSets(run.outer(), true);
     }
 
     private final class AllSets implements Partial {
@@ -125,7 +129,7 @@ final class GroupBy implements Operator, Folding {
 
         @Override
         public void add(QueryRun run) {
-            add(input.run(run, outer, null), run);
+            add(input.run(run, run.viewOfOuter(), null), run);
         }
 
         void add(RowSet rows, QueryRun run) {
@@ -133,7 +137,7 @@ final class GroupBy implements Operator, Folding {
                 return;
             }
             hasRows = true;
-            Codes origins = parts.size() == 1 && sets.getFirst().keys.size() > 1 && run.takesBlocks()
+            Codes origins = parts.size() == 1 && sets.getFirst().keys.size() > 1 && run.takesBlocks() && !correlated
                     ? rows.heldOriginsOf(keyOperands)
                     : null;
             if (origins != null && origins.entryCount() <= run.streamedRows() / ROWS_PER_HELD_ROW) {
@@ -274,7 +278,7 @@ final class GroupBy implements Operator, Folding {
         }
 
         void merge(OneSet other) {
-            int[] numbers = set.keys.isEmpty() ? new int[1] : groups.add(other.groups.keys());
+            int[] numbers = set.keys.isEmpty() ? Selections.all(count()) : groups.add(other.groups.keys());
             totals.merge(other.totals, numbers, count());
         }
 

@@ -1,5 +1,6 @@
 package io.tidewater.executor.operator;
 
+import org.jspecify.annotations.Nullable;
 import io.tidewater.base.Work;
 import io.tidewater.executor.vector.Arena;
 import java.util.IdentityHashMap;
@@ -11,11 +12,16 @@ import java.util.function.Function;
  */
 final class HeldSides {
     private final QueryRun whole;
+    private final RowSet outer;
+    private final @Nullable SharedRows sharedOuter;
     private final long streamedRows;
     private final IdentityHashMap<Operator, SharedRows> ofSteps = new IdentityHashMap<>();
     private long bytes;
 
-    HeldSides(QueryRun whole, long streamedRows) {
+    /** @param outer the rows for which the step runs */
+    HeldSides(QueryRun whole, RowSet outer, long streamedRows) {
+        this.outer = outer;
+        sharedOuter = outer.hasOwners() ? new SharedRows(outer, this) : null;
         this.whole = whole;
         this.streamedRows = streamedRows;
     }
@@ -23,6 +29,15 @@ final class HeldSides {
     /** About how many rows the scan has. */
     long streamedRows() {
         return streamedRows;
+    }
+
+    RowSet outer() {
+        return outer;
+    }
+
+    /** For one block. */
+    RowSet viewOfOuter(QueryRun run) {
+        return sharedOuter == null ? outer : sharedOuter.view(run);
     }
 
     /** Of an uncorrelated step. */

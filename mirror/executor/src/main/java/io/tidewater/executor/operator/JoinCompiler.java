@@ -220,7 +220,7 @@ final class JoinCompiler {
                     () -> new JoinCompiler(compiler).compile(padded, join.on(), true)));
         } else {
             List<Expr> on = new ArrayList<>(join.on());
-            Operator rows = compiler.side(
+            Side rows = compiler.side(
                     () -> new JoinCompiler(compiler).compile(padded, full ? List.of() : takeOwn(padded, on), false));
             Set<Slot> ofRight = Set.copyOf(padded.slots());
             ToLongFunction<Expr> sides = value -> facts.slotsOf(value).stream()

@@ -7,7 +7,9 @@ record Once(Operator input, int place) implements Operator {
     @Override
     public RowSet run(QueryRun run, RowSet outer, @Nullable Prefix prefix) {
         if (run.takesBlocks()) {
-            return run.held(this);
+            return input instanceof Side side && run.streamsOneOf(side.scans())
+                    ? input.run(run, RowSet.ONE_ROW, null)
+                    : run.held(this);
         }
         var rows = (RowSet) run.kept(place);
         if (rows == null) {

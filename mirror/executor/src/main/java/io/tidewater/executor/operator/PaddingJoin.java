@@ -1,5 +1,6 @@
 package io.tidewater.executor.operator;
 
+import io.tidewater.executor.vector.Selections;
 import io.tidewater.dialect.plan.Slot;
 import io.tidewater.executor.operator.Pairing.Joined;
 import io.tidewater.executor.operator.Pairing.Pairs;
@@ -18,7 +19,7 @@ final class PaddingJoin implements Operator {
     sealed interface Right {}
 
     /** @param kept whether it is a full join */
-    record Plain(Operator rows, List<JoinCondition> on, boolean kept) implements Right {}
+    record Plain(Side rows, List<JoinCondition> on, boolean kept) implements Right {}
 
     /** It tests the join's conditions itself. */
     record Lateral(Correlated rows) implements Right {}
@@ -41,6 +42,9 @@ final class PaddingJoin implements Operator {
 
     @Override
     public RowSet run(QueryRun run, RowSet outer, @Nullable Prefix prefix) {
+        if (right instanceof Plain plain && run.streamsOneOf(plain.rows.scans())) {
+            return ofBlock(plain, run);
+        }
         RowSet own = left.run(run, outer, full ? null : prefix);
         if (own.isEmpty() && !full) {
             return own;
@@ -63,6 +67,32 @@ final class PaddingJoin implements Operator {
                 yield padded(own, others, new Pairing(own, others, true, found.partners(), List.of()).pairs(run), run);
             }
         };
+    }
+
+    /** Each block of the right side gives its pairs. The rows that have had none come after the last. */
+    private RowSet ofBlock(Plain plain, QueryRun run) {
+        RowSet own = run.held(left);
+        SharedRows held = own.shared();
+        if (held == null) {
+            return own;
+        }
+        // Threads only ever set these, and have all ended before they are read for the answer.
+        boolean[] paired = run.derived(own, this, (rows, _) -> new boolean[rows.size()]);
+        if (run.isAfterLastBlock()) {
+            RowSet alone = own.keep(Selections.where(row -> !paired[row], own.size()));
+            return alone.isEmpty() ? alone : padded(alone, RowSet.EMPTY, NO_PAIRS, run);
+        }
+        RowSet others = plain.rows.run(run, RowSet.ONE_ROW, null);
+        RowSet pairs = others.isEmpty()
+                ? others
+                : Pairing.of(new Joined(own, LEFT), new Joined(others, RIGHT), plain.on, false, run).rows(run);
+        if (!pairs.isEmpty()) {
+            int[] origins = pairs.originsIn(held);
+            for (int row = 0; row < pairs.size(); row++) {
+                paired[origins[row]] = true;
+            }
+        }
+        return pairs;
     }
 
     private RowSet padded(RowSet own, RowSet others, Pairs pairs, QueryRun run) {

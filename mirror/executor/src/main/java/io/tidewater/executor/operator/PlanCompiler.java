@@ -1,5 +1,8 @@
 package io.tidewater.executor.operator;
 
+import io.tidewater.dialect.plan.AggregateFunction;
+import io.tidewater.executor.vector.Representation;
+import io.tidewater.dialect.divide.BatchwiseInput;
 import com.google.common.collect.Lists;
 import com.google.common.math.LongMath;
 import io.tidewater.base.Work;
@@ -48,6 +51,7 @@ final class PlanCompiler {
     /** A recursion whose later rounds are being compiled. See {@link Recursion}. */
     private record OpenRecursion(int place, List<Integer> placesOfRound, int nesting) {}
 
+    private final Plan.Select whole;
     private final List<ScanPlan> scans;
     private final UsedSlots used;
     private final PlanFacts facts;
@@ -69,6 +73,7 @@ final class PlanCompiler {
     private int nesting;
 
     PlanCompiler(Plan.Select query, List<ScanPlan> scans) {
+        whole = query;
         this.scans = scans;
         places = scans.size();
         used = new UsedSlots(query);
@@ -133,7 +138,7 @@ final class PlanCompiler {
     }
 
     /** Compiles an uncorrelated input of a join. A scan that can be streamed stands only once, and so is compiled just now. */
-    Operator side(Supplier<Operator> step) {
+    Side side(Supplier<Operator> step) {
         int before = scansSoFar.size();
         Operator compiled = step.get();
         return new Side(compiled, Set.copyOf(scansSoFar.subList(before, scansSoFar.size())));
@@ -201,7 +206,7 @@ final class PlanCompiler {
             Operator rows = switch (subquery.form()) {
                 case EXISTS -> Arrange.firstRows(step(query), 1);
                 case SCALAR -> query.hasAtMostOneRow() ? step(query) : Arrange.firstRows(step(query), 2);
-                case ANY -> step(query);
+                case ANY -> asSet(query);
             };
             return new Correlated(once(rows, of), Set.of(), true);
         }
@@ -214,6 +219,26 @@ final class PlanCompiler {
                 () -> anyRowServes
                         ? new JoinCompiler(this).someRowOfEachOwner(query.from(), query.where())
                         : step(query));
+    }
+
+    /** While it is streamed, it keeps each value only once. */
+    private Operator asSet(Plan.Select values) {
+        Operator all = step(values);
+        if (!isOutermost() || !BatchwiseInput.takesEachRowAlone(values) || !standsOnce(values)) {
+            return all;
+        }
+        Slot slot = values.slots().getFirst();
+        var grouping = new Plan.Grouping(values, List.of(), List.of(new Projection(slot, slot)), List.of(List.of(slot)), List.of());
+        var distinct = new GroupBy(all, false, grouping, List.of(), this);
+        sites.add(new Streams.Site(values, values.from(), distinct, false));
+        return (run, outer, prefix) -> (run.streamed(distinct) == null ? all : distinct).run(run, outer, prefix);
+    }
+
+    @SuppressWarnings("ReferenceEquality") // A step that stands in several places is one object.
+    private boolean standsOnce(Plan step) {
+        List<Plan> all = new ArrayList<>();
+        whole.walk(all::add);
+        return all.stream().filter(each -> each == step).count() == 1;
     }
 
     private boolean isCorrelated(Plan step) {
@@ -272,18 +297,18 @@ final class PlanCompiler {
                             .toList(),
                     this));
         }
-        return new Append(rows, slots);
+        return new Append(rows, slots, List.of());
     }
 
     private Operator combination(Plan.Combination both) {
-        Operator left = arm(both.left(), both);
-        Operator right = arm(both.right(), both);
+        Side left = side(() -> arm(both.left(), both));
+        Side right = side(() -> arm(both.right(), both));
         if (UsedSlots.appends(both)) {
-            return new Append(List.of(left, right), used.of(both));
+            return new Append(List.of(left.input(), right.input()), used.of(both), List.of(left.scans(), right.scans()));
         } else if (both.operator() == Query.SetOperator.UNION) {
             throw new IllegalArgumentException("Only a recursion has a UNION that is no grouping");
         }
-        return new CompareSets(left, right, used.of(both), both.operator() == Query.SetOperator.INTERSECT, both.all());
+        return new CompareSets(left.input(), right.input(), used.of(both), both.operator() == Query.SetOperator.INTERSECT, both.all());
     }
 
     private Operator arm(Plan.Select arm, Plan.Combination of) {
@@ -335,20 +360,24 @@ final class PlanCompiler {
         boolean correlated = isCorrelated(grouping);
         var calls = new ArrayList<>(used.among(grouping.aggregates()));
         boolean onlyTotals = grouping.keys().isEmpty()
-                && calls.stream()
-                        .map(call -> (Aggregate) call.value())
-                        .allMatch(call -> Totals.canKeep(call)
-                                && call.order().isEmpty()
-                                && !call.clauses().distinct());
+                && calls.stream().allMatch(call -> hidesOrder((Aggregate) call.value()));
         var joins = new JoinCompiler(this);
         Operator rows = onlyTotals
                 ? joins.inAnyOrder(grouping.from(), grouping.where(), correlated)
                 : inTurn(joins.compile(grouping.from(), grouping.where(), correlated), grouping.from(), calls);
         var groups = new GroupBy(rows, correlated, grouping, calls, this);
-        if (isOutermost() && groups.canFold()) {
-            sites.add(new Streams.Site(grouping, grouping.from(), groups));
+        if (nesting == (correlated ? 1 : 0) && recursions.isEmpty() && groups.canFold()) {
+            sites.add(new Streams.Site(grouping, grouping.from(), groups, correlated));
         }
         return groups;
+    }
+
+    /** Whether the order of its rows cannot show in its result. */
+    private static boolean hidesOrder(Aggregate call) {
+        boolean isExtreme = call.function() == AggregateFunction.MIN || call.function() == AggregateFunction.MAX;
+        return call.order().isEmpty()
+                && !call.clauses().distinct()
+                && (Totals.canKeep(call) || (isExtreme && Representation.of(call.type()) == Representation.INTEGER));
     }
 
     /** The keys of a usual order do not tell the arms of a UNION ALL apart. There it has the calls go by the rows' places instead. */
@@ -450,7 +479,7 @@ final class PlanCompiler {
                         .takeWhile(key -> !CollatedKey.dependsOnOtherRows(key))
                         .count(),
                 run -> LongMath.saturatedAdd(limit.applyAsLong(run), offset.applyAsLong(run)));
-        sites.add(new Streams.Site(select, select.from(), top));
+        sites.add(new Streams.Site(select, select.from(), top, false));
         return top;
     }
 

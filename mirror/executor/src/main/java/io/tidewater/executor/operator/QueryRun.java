@@ -1,5 +1,6 @@
 package io.tidewater.executor.operator;
 
+import java.util.Set;
 import io.tidewater.base.MemoryAccount;
 import io.tidewater.base.Work;
 import io.tidewater.dialect.plan.Evaluator;
@@ -36,6 +37,7 @@ final class QueryRun extends Evaluation {
         final IdentityHashMap<JoinIndex, Function<List<Vector>, Partners>> probers = new IdentityHashMap<>();
         Batch current = new Batch(0, List.of());
         long keptBytes;
+        boolean areOver;
 
         Blocks(int scan, HeldSides sides) {
             this.scan = scan;
@@ -87,6 +89,31 @@ final class QueryRun extends Evaluation {
         var run = new QueryRun(evaluator(), operands, scans, maxRows, betweenItsSteps, 0);
         run.blocks = new Blocks(scan, sides);
         return run;
+    }
+
+    /** Makes it the run in which an outer join gives the rows to which no block has brought a partner. */
+    QueryRun afterLastBlock() {
+        blocks().areOver = true;
+        return this;
+    }
+
+    boolean isAfterLastBlock() {
+        return blocks().areOver;
+    }
+
+    /** The rows for which the streamed step runs. Only the query's own thread may read their columns. */
+    RowSet outer() {
+        return blocks == null ? RowSet.ONE_ROW : blocks.sides.outer();
+    }
+
+    /** The same for one block. */
+    RowSet viewOfOuter() {
+        return blocks == null ? RowSet.ONE_ROW : blocks.sides.viewOfOuter(this);
+    }
+
+    /** Whether it takes one of these scans block by block. */
+    boolean streamsOneOf(Set<Integer> some) {
+        return blocks != null && some.contains(blocks.scan);
     }
 
     boolean takesBlocks() {

@@ -51,8 +51,9 @@ final class RowSet {
         return of(size, ColumnGroup.of(slots, size, vectors));
     }
 
-    static RowSet viewOf(SharedRows rows, ColumnGroup columns) {
-        return new RowSet(columns.sourceSize(), new ColumnGroup[] {columns}, null, rows);
+    /** Its held rows for one thread, with their columns from there. */
+    RowSet view(SharedRows held, ColumnGroup columns) {
+        return new RowSet(size, new ColumnGroup[] {columns}, outer == null ? null : outer.copy(), held);
     }
 
     /** The rows for which a correlated step runs. */
@@ -185,6 +186,17 @@ final class RowSet {
             }
         }
         return null;
+    }
+
+    /** For each row, the one that it has among some held rows, which must have been joined to these. The array may be longer. */
+    int[] originsIn(SharedRows held) {
+        for (ColumnGroup group : groups) {
+            Codes origins = group.heldOrigins();
+            if (origins != null && origins.dictionary().equals(held)) {
+                return origins.codes();
+            }
+        }
+        throw new IllegalArgumentException("They have not been joined");
     }
 
     /** As {@link #owners}, in an array that may be longer. */

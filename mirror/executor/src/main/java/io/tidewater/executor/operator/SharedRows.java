@@ -33,7 +33,7 @@ final class SharedRows {
     RowSet view(QueryRun run) {
         return rows.isEmpty()
                 ? RowSet.EMPTY
-                : RowSet.viewOf(
+                : rows.view(
                         this, new ColumnGroup(slots, rows.size(), ColumnGroup.Access.ANY_ROWS, new Columns(run)));
     }
 

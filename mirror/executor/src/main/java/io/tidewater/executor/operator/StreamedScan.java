@@ -1,5 +1,6 @@
 package io.tidewater.executor.operator;
 
+import java.util.function.IntFunction;
 import com.google.common.base.Throwables;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.tidewater.base.MemoryAccount;
@@ -30,20 +31,26 @@ final class StreamedScan implements Folding.Folded {
     /** More than a block is usually charged. */
     private static final long SPARE_BYTES = 1 << 20;
 
+    /** A correlated step that is asked more often had better hold its scan than read it again. */
+    private static final int MOST_CORRELATED_RUNS = 2;
+
     private final Folding step;
-    private final int index;
-    private final Scan scan;
+    private final Streams.Way way;
+    private final IntFunction<Scan> scans;
+    private final long expectedRows;
     private final Helpers helpers;
     private final AtomicReference<@Nullable Partial> ready = new AtomicReference<>();
     private final Queue<Scan.Cursor> leftCursors = new ConcurrentLinkedQueue<>();
     private final AtomicReference<@Nullable Throwable> failure = new AtomicReference<>();
     private final AtomicLong heldBytes = new AtomicLong();
     private @Nullable RowSet rows;
+    private int correlatedRuns;
 
-    StreamedScan(Folding step, int index, Scan scan, Helpers helpers) {
+    StreamedScan(Folding step, Streams.Way way, IntFunction<Scan> scans, long expectedRows, Helpers helpers) {
         this.step = step;
-        this.index = index;
-        this.scan = scan;
+        this.way = way;
+        this.scans = scans;
+        this.expectedRows = expectedRows;
         this.helpers = helpers;
     }
 
@@ -56,23 +63,44 @@ final class StreamedScan implements Folding.Folded {
         return rows;
     }
 
+    /** Of a correlated step. Null if that should hold its scan. */
+    @Nullable
+    RowSet rowsFor(RowSet outer, QueryRun run) {
+        return correlatedRuns++ < MOST_CORRELATED_RUNS ? all(run, outer).rows(run) : null;
+    }
+
     @Override
     public Partial all(QueryRun run) {
-        var sides = new HeldSides(run, scan.estimatedRows());
-        Partial all = Work.briefly(() -> fold(run, sides));
+        return all(run, RowSet.ONE_ROW);
+    }
+
+    private Partial all(QueryRun run, RowSet outer) {
+        var sides = new HeldSides(run, outer, expectedRows);
+        Partial all = Work.briefly(() -> foldAll(run, sides));
         Work.charge(sides.bytes() + all.retainedBytes());
         return all;
     }
 
-    private Partial fold(QueryRun whole, HeldSides sides) {
-        Scan.Pass pass = scan.open();
+    private Partial foldAll(QueryRun whole, HeldSides sides) {
+        for (int index : way.scans()) {
+            fold(index, whole, sides);
+        }
+        Partial all = Objects.requireNonNull(ready.getAndSet(null));
+        if (way.pads()) {
+            all.add(whole.forBlocks(way.scans().getFirst(), sides, whole.betweenSteps()).afterLastBlock());
+        }
+        return all;
+    }
+
+    private void fold(int index, QueryRun whole, HeldSides sides) {
+        Scan.Pass pass = scans.apply(index).open();
         QueryRun own = whole.forBlocks(index, sides, whole.betweenSteps());
         int more = Math.max(0, Math.min(helpers.statement().freeThreads(), pass.parallelism()) - 1);
         var ended = new CountDownLatch(more);
         for (int i = 1; i <= more; i++) {
             int number = i;
             helpers.threads().execute(() -> {
-                attempt(() -> help(number, whole, sides, pass));
+                attempt(() -> help(number, index, whole, sides, pass));
                 ended.countDown();
             });
         }
@@ -81,14 +109,14 @@ final class StreamedScan implements Folding.Folded {
         while (!Uninterruptibles.awaitUninterruptibly(ended, CHECK_INTERVAL)) {
             attempt(helpers.statement()::check);
         }
-        for (Scan.Cursor cursor : leftCursors) {
+        while (!leftCursors.isEmpty()) {
+            Scan.Cursor cursor = leftCursors.remove();
             attempt(() -> work(own, cursor, () -> true));
         }
         Throwable first = failure.get();
         if (first != null) {
             Throwables.throwIfUnchecked(first);
         }
-        return Objects.requireNonNull(ready.get());
     }
 
     private void attempt(Runnable task) {
@@ -100,7 +128,7 @@ final class StreamedScan implements Folding.Folded {
     }
 
     /** @param number how many threads work before it */
-    private void help(int number, QueryRun whole, HeldSides sides, Scan.Pass pass) {
+    private void help(int number, int index, QueryRun whole, HeldSides sides, Scan.Pass pass) {
         Runnable check = helpers.statement()::check;
         var _ = Work.run(
                 check,

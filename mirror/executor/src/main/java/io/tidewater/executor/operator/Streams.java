@@ -1,5 +1,7 @@
 package io.tidewater.executor.operator;
 
+import org.jspecify.annotations.Nullable;
+import java.util.BitSet;
 import io.tidewater.dialect.ScanPlan;
 import io.tidewater.dialect.divide.BatchwiseInput;
 import io.tidewater.dialect.plan.Plan;
@@ -14,47 +16,82 @@ public final class Streams {
     /** A side that cannot be streamed may have up to this many times the rows, as children do. A larger one costs too much to index. */
     private static final int LARGER_SIDE = 64;
 
+    /** Marking the rows that have partners, or keeping totals for each outer row, pays only beside a side that is so much smaller. */
+    private static final int SMALLER_SIDE = 2;
+
     /** @param from the step's input */
-    record Site(Plan step, Plan from, Folding operator) {}
+    record Site(Plan step, Plan from, Folding operator, boolean correlated) {}
 
-    /**
-     * Scans are given by their indexes.
-     *
-     * @param divisible those that it could take block by block
-     * @param all those that it reads
-     */
-    record Candidate(Folding operator, List<Integer> divisible, List<Integer> all) {}
+    /** A {@link BatchwiseInput.Way}, with the indexes of its scans. */
+    record Way(List<Integer> scans, boolean pads) {}
 
-    private record Chosen(Candidate site, int scan) {}
+    /** @param all the scans that it reads */
+    record Candidate(Site site, List<Way> ways, List<Integer> all) {}
+
+    private record Chosen(Candidate candidate, Way way) {}
 
     private final IntFunction<Scan> scans;
     private final List<Chosen> chosen = new ArrayList<>();
+    private final BitSet streamed = new BitSet();
+    private final BitSet covered = new BitSet();
 
     /** @param candidates each after those that it reads */
     Streams(List<Candidate> candidates, IntFunction<Scan> scans, Predicate<Scan> isWorthIt) {
         this.scans = scans;
+        var forOuterRows = new BitSet();
         for (Candidate candidate : candidates) {
-            int best = -1;
-            long mostHeld = 0;
-            for (int scan : candidate.all) {
-                mostHeld = Math.max(mostHeld, contains(scan) ? 0 : rows(scan));
-                if (candidate.divisible.contains(scan)
-                        && (best < 0 || rows(scan) > rows(best))
-                        && isWorthIt.test(scans.apply(scan))) {
-                    best = scan;
-                }
+            // A subquery takes its scan block by block only if all outer rows come to it at once.
+            if (candidate.all.stream().anyMatch(forOuterRows::get)) {
+                candidate.all.forEach(covered::set);
+                continue;
             }
-            if (best >= 0 && mostHeld / LARGER_SIDE <= rows(best)) {
-                chosen.add(new Chosen(candidate, best));
+            Way way = largest(candidate, isWorthIt);
+            if (way != null && suits(candidate, way, candidates)) {
+                chosen.add(new Chosen(candidate, way));
+                way.scans.forEach(streamed::set);
+                candidate.all.forEach(covered::set);
+                way.scans.forEach(scan -> forOuterRows.set(scan, candidate.site.correlated));
             }
         }
+    }
+
+    private @Nullable Way largest(Candidate candidate, Predicate<Scan> isWorthIt) {
+        Way best = null;
+        for (Way way : candidate.ways) {
+            if ((best == null || weight(way) > weight(best))
+                    && way.scans.stream().anyMatch(scan -> isWorthIt.test(scans.apply(scan)))) {
+                best = way;
+            }
+        }
+        return best;
+    }
+
+    private boolean suits(Candidate candidate, Way way, List<Candidate> all) {
+        for (int scan : candidate.all) {
+            if (!contains(scan) && rows(scan) / LARGER_SIDE > rows(way)) {
+                return false;
+            }
+        }
+        return !candidate.site.correlated
+                || all.stream()
+                        .filter(outer -> outer.all.containsAll(candidate.all))
+                        .flatMap(outer -> outer.ways.stream())
+                        .allMatch(other -> candidate.all.containsAll(other.scans) || rows(other) <= rows(way) / SMALLER_SIDE);
     }
 
     static List<Candidate> candidates(Plan.Select query, List<ScanPlan> scans, List<Site> sites) {
         return sites.stream()
                 .flatMap(site -> BatchwiseInput.of(query, site.step, site.from).stream()
-                        .map(input -> new Candidate(
-                                site.operator, indexes(input.divisible(), scans), indexes(input.all(), scans))))
+                        .map(input -> new Candidate(site, ways(input, site, scans), indexes(input.all(), scans))))
+                .toList();
+    }
+
+    /** In a correlated step, the kept side of an outer join has owners, and cannot be held. */
+    private static List<Way> ways(BatchwiseInput input, Site site, List<ScanPlan> scans) {
+        return input.ways().stream()
+                .filter(way -> !site.correlated || (!way.pads() && way.scans().size() == 1))
+                .filter(way -> indexes(way.scans(), scans).size() == way.scans().size())
+                .map(way -> new Way(indexes(way.scans(), scans), way.pads()))
                 .toList();
     }
 
@@ -63,6 +100,18 @@ public final class Streams {
                 .filter(scan -> steps.contains(scan.step()))
                 .map(ScanPlan::index)
                 .toList();
+    }
+
+    private long weight(Way way) {
+        return rows(way) / (way.pads ? SMALLER_SIDE : 1);
+    }
+
+    private long rows(Way way) {
+        long rows = 0;
+        for (int scan : way.scans) {
+            rows += rows(scan);
+        }
+        return rows;
     }
 
     private long rows(int scan) {
@@ -74,17 +123,12 @@ public final class Streams {
     }
 
     public boolean contains(int scan) {
-        for (Chosen each : chosen) {
-            if (each.scan == scan) {
-                return true;
-            }
-        }
-        return false;
+        return streamed.get(scan);
     }
 
     /** Whether a scan is streamed, or held as a side of one that is. */
     public boolean covers(int scan) {
-        return chosen.stream().anyMatch(each -> each.site.all.contains(scan));
+        return covered.get(scan);
     }
 
     IntFunction<Scan> scans() {
@@ -93,9 +137,8 @@ public final class Streams {
 
     void arrange(QueryRun run, Helpers helpers) {
         for (Chosen each : chosen) {
-            run.stream(
-                    each.site.operator,
-                    new StreamedScan(each.site.operator, each.scan, scans.apply(each.scan), helpers));
+            Folding step = each.candidate.site.operator;
+            run.stream(step, new StreamedScan(step, each.way, scans, rows(each.way), helpers));
         }
     }
 }
