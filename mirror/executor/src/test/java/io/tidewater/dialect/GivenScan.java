@@ -1,6 +1,5 @@
 package io.tidewater.dialect;
 
-import java.util.concurrent.atomic.AtomicLong;
 import io.tidewater.scan.Batch;
 import io.tidewater.scan.Scan;
 import io.tidewater.scan.ScanCounts;
@@ -12,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicLong;
 
 /** A scan of rows that a test has made. */
 record GivenScan(List<Batch> batches, AtomicLong streamedRows) implements Scan {

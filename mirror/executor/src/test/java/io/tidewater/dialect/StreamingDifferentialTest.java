@@ -72,7 +72,8 @@ class StreamingDifferentialTest {
             JOIN kinds k ON c.amount >= k.low AND c.amount < k.low + 30; JOIN kinds k ON k.id = 3;
             JOIN (SELECT kind, min(name) AS name, min(id) AS id FROM kinds GROUP BY 1) k ON k.kind = c.quantity""";
 
-    private static final String KIND_JOINS = PLAIN_KIND_JOINS + "; LEFT JOIN LATERAL (SELECT * FROM kinds WHERE kind = p.kind ORDER BY id DESC LIMIT 1) k ON true";
+    private static final String KIND_JOINS = PLAIN_KIND_JOINS
+            + "; LEFT JOIN LATERAL (SELECT * FROM kinds WHERE kind = p.kind ORDER BY id DESC LIMIT 1) k ON true";
 
     private static final String CONDITIONS = """
             true; true; c.quantity > 4; c.category LIKE '%o%'; c.amount > p.weight OR c.flag; c.id + 0 > 2900; c.id + 0 < 0; upper(c.sku) < 'SKU-5' AND NOT c.flag;
@@ -128,37 +129,60 @@ class StreamingDifferentialTest {
 
     @Test
     void childrenAreStreamedFromThePaddedSideOfAJoin() {
-        assertChildrenStreamedAlike(drawn(QUERIES / 2, random -> grouping(random, "FROM %s %s WHERE %s".formatted(
-                pick(random, "parents p LEFT JOIN children c ON ?; children c RIGHT JOIN parents p ON ?; parents p LEFT JOIN children c ON c.id % 7 = 0 AND c.parent < 200 AND ?")
-                        .replace("?", pick(random, PARENT_KEYS)),
-                pick(random, PLAIN_KIND_JOINS),
-                pick(random, "true; true; c.id IS NULL; coalesce(c.quantity, 9) > 4; p.kind < 6")))));
+        assertChildrenStreamedAlike(
+                drawn(
+                        QUERIES / 2,
+                        random -> grouping(
+                                random,
+                                "FROM %s %s WHERE %s"
+                                        .formatted(
+                                                pick(
+                                                                random,
+                                                                "parents p LEFT JOIN children c ON ?; children c RIGHT JOIN parents p ON ?; parents p LEFT JOIN children c ON c.id % 7 = 0 AND c.parent < 200 AND ?")
+                                                        .replace("?", pick(random, PARENT_KEYS)),
+                                                pick(random, PLAIN_KIND_JOINS),
+                                                pick(
+                                                        random,
+                                                        "true; true; c.id IS NULL; coalesce(c.quantity, 9) > 4; p.kind < 6")))));
     }
 
     @Test
     void theArmsOfAUnionAreStreamedInTurn() {
-        assertChildrenStreamedAlike(drawn(QUERIES / 3, random -> grouping(random, from(random, PLAIN_KIND_JOINS).replace(
-                "FROM children c",
-                pick(random, """
+        assertChildrenStreamedAlike(drawn(
+                QUERIES / 3,
+                random -> grouping(
+                        random, from(random, PLAIN_KIND_JOINS).replace("FROM children c", pick(random, """
                         FROM (SELECT * FROM children WHERE flag UNION ALL SELECT * FROM children WHERE id % 3 = 0) c;
                         FROM (TABLE children UNION ALL SELECT * FROM children WHERE id + 0 < 0 UNION ALL SELECT * FROM children WHERE id > 2900) c""")))));
     }
 
     @Test
     void aCorrelatedGroupingStreamsItsScanForAllOuterRows() {
-        assertChildrenStreamedAlike(drawn(QUERIES / 2, random -> pick(random, """
+        assertChildrenStreamedAlike(drawn(
+                QUERIES / 2,
+                random -> pick(random, """
                         SELECT p.id, (SELECT %s FROM children c, kinds k WHERE k.id = c.quantity AND %s) FROM parents p;
                         SELECT p.id, l.* FROM parents p, LATERAL (SELECT c.flag, k.name, %s FROM children c, kinds k WHERE k.id = c.quantity AND %s GROUP BY 1, 2) l;
                         SELECT p.kind, count(l.v), count(*) FROM parents p LEFT JOIN LATERAL (SELECT %s AS v FROM children c, kinds k WHERE k.id = 1 AND %s) l ON true GROUP BY 1""")
-                .formatted(
-                        Stream.generate(() -> pick(random, AGGREGATES)).filter(call -> call.contains("c.") && !call.contains("?")).findFirst().orElseThrow(),
-                        pick(random, PARENT_KEYS))));
+                        .formatted(
+                                Stream.generate(() -> pick(random, AGGREGATES))
+                                        .filter(call -> call.contains("c.") && !call.contains("?"))
+                                        .findFirst()
+                                        .orElseThrow(),
+                                pick(random, PARENT_KEYS))));
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"half IN (SELECT half", "id NOT IN (SELECT parent", "code NOT IN (SELECT coalesce(code, '')", "id > ALL (SELECT quantity"})
+    @ValueSource(
+            strings = {
+                "half IN (SELECT half",
+                "id NOT IN (SELECT parent",
+                "code NOT IN (SELECT coalesce(code, '')",
+                "id > ALL (SELECT quantity"
+            })
     void theValuesOfAnInAreStreamedIntoASet(String test) {
-        assertChildrenStreamedAlike(List.of(Probe.of("SELECT id FROM parents WHERE " + test + " FROM children WHERE id % 11 = 0)")));
+        assertChildrenStreamedAlike(
+                List.of(Probe.of("SELECT id FROM parents WHERE " + test + " FROM children WHERE id % 11 = 0)")));
     }
 
     @ParameterizedTest

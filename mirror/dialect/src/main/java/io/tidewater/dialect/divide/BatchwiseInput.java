@@ -1,6 +1,5 @@
 package io.tidewater.dialect.divide;
 
-import io.tidewater.dialect.syntax.Query;
 import com.google.common.collect.Lists;
 import io.tidewater.dialect.analysis.scope.Sequence;
 import io.tidewater.dialect.plan.Aggregate;
@@ -10,6 +9,7 @@ import io.tidewater.dialect.plan.CommonTable;
 import io.tidewater.dialect.plan.Core;
 import io.tidewater.dialect.plan.Expr;
 import io.tidewater.dialect.plan.Plan;
+import io.tidewater.dialect.syntax.Query;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -75,16 +75,19 @@ public record BatchwiseInput(List<Way> ways, List<Plan.Scan> all) {
     private static List<Way> ways(Plan step) {
         return switch (step) {
             case Plan.Scan scan -> List.of(new Way(List.of(scan), false));
-            case Plan.Join join when !join.keepsLeft() || !join.keepsRight() ->
+            case Plan.Join join
+            when !join.keepsLeft() || !join.keepsRight() ->
                 Stream.concat(
                                 ofSide(join.left(), join.keepsRight()),
                                 join.isLateral() ? Stream.empty() : ofSide(join.right(), join.keepsLeft()))
                         .toList();
             case Plan.Select select when takesEachRowAlone(select) -> ways(select.from());
-            case Plan.Combination both when both.operator() == Query.SetOperator.UNION && both.all() ->
+            case Plan.Combination both
+            when both.operator() == Query.SetOperator.UNION && both.all() ->
                 Lists.cartesianProduct(unpadded(both.left()), unpadded(both.right())).stream()
                         .limit(MOST_WAYS)
-                        .map(arms -> new Way(arms.stream().flatMap(arm -> arm.scans.stream()).toList(), false))
+                        .map(arms -> new Way(
+                                arms.stream().flatMap(arm -> arm.scans.stream()).toList(), false))
                         .toList();
             default -> List.of();
         };

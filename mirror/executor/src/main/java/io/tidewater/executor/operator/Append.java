@@ -1,10 +1,10 @@
 package io.tidewater.executor.operator;
 
-import java.util.Set;
 import io.tidewater.dialect.plan.Slot;
 import io.tidewater.executor.operator.ColumnGroup.Access;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** UNION ALL: the rows of each arm in turn. */

@@ -1,6 +1,5 @@
 package io.tidewater.executor.operator;
 
-import java.util.Objects;
 import io.tidewater.dialect.plan.Slot;
 import io.tidewater.executor.vector.Arena;
 import io.tidewater.executor.vector.Codes;
@@ -9,6 +8,7 @@ import io.tidewater.executor.vector.Vector;
 import io.tidewater.table.vector.Bits;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 

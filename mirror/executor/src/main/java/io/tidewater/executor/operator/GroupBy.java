@@ -1,6 +1,5 @@
 package io.tidewater.executor.operator;
 
-import io.tidewater.executor.vector.Selections;
 import com.google.common.collect.Lists;
 import io.tidewater.base.Work;
 import io.tidewater.dialect.plan.Aggregate;
@@ -16,6 +15,7 @@ import io.tidewater.executor.vector.Arena;
 import io.tidewater.executor.vector.Codes;
 import io.tidewater.executor.vector.EntryMap;
 import io.tidewater.executor.vector.LongValues;
+import io.tidewater.executor.vector.Selections;
 import io.tidewater.executor.vector.StateCodec;
 import io.tidewater.executor.vector.Vector;
 import io.tidewater.table.codec.ByteInput;

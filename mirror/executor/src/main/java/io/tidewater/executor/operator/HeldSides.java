@@ -1,10 +1,10 @@
 package io.tidewater.executor.operator;
 
-import org.jspecify.annotations.Nullable;
 import io.tidewater.base.Work;
 import io.tidewater.executor.vector.Arena;
 import java.util.IdentityHashMap;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * All that the input of a {@link StreamedScan} reads beside that scan. Each part is computed once, when the first block asks for it.

@@ -1,10 +1,10 @@
 package io.tidewater.executor.operator;
 
-import io.tidewater.executor.vector.Selections;
 import io.tidewater.dialect.plan.Slot;
 import io.tidewater.executor.operator.Pairing.Joined;
 import io.tidewater.executor.operator.Pairing.Pairs;
 import io.tidewater.executor.vector.Arena;
+import io.tidewater.executor.vector.Selections;
 import io.tidewater.executor.vector.Vector;
 import io.tidewater.table.vector.Bits;
 import java.util.Arrays;
@@ -85,7 +85,8 @@ final class PaddingJoin implements Operator {
         RowSet others = plain.rows.run(run, RowSet.ONE_ROW, null);
         RowSet pairs = others.isEmpty()
                 ? others
-                : Pairing.of(new Joined(own, LEFT), new Joined(others, RIGHT), plain.on, false, run).rows(run);
+                : Pairing.of(new Joined(own, LEFT), new Joined(others, RIGHT), plain.on, false, run)
+                        .rows(run);
         if (!pairs.isEmpty()) {
             int[] origins = pairs.originsIn(held);
             for (int row = 0; row < pairs.size(); row++) {

@@ -1,16 +1,15 @@
 package io.tidewater.executor.operator;
 
-import io.tidewater.dialect.plan.AggregateFunction;
-import io.tidewater.executor.vector.Representation;
-import io.tidewater.dialect.divide.BatchwiseInput;
 import com.google.common.collect.Lists;
 import com.google.common.math.LongMath;
 import io.tidewater.base.Work;
 import io.tidewater.dialect.Relation;
 import io.tidewater.dialect.ScanPlan;
 import io.tidewater.dialect.analysis.scope.Sequence;
+import io.tidewater.dialect.divide.BatchwiseInput;
 import io.tidewater.dialect.duckdb.LeadingKeys;
 import io.tidewater.dialect.plan.Aggregate;
+import io.tidewater.dialect.plan.AggregateFunction;
 import io.tidewater.dialect.plan.Barrier;
 import io.tidewater.dialect.plan.CommonTable;
 import io.tidewater.dialect.plan.Core;
@@ -28,6 +27,7 @@ import io.tidewater.executor.expression.CompiledExpression;
 import io.tidewater.executor.expression.ExpressionCompiler;
 import io.tidewater.executor.expression.NotCompilable;
 import io.tidewater.executor.operator.PlanFacts.Trait;
+import io.tidewater.executor.vector.Representation;
 import io.tidewater.executor.vector.Vector;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -228,7 +228,8 @@ final class PlanCompiler {
             return all;
         }
         Slot slot = values.slots().getFirst();
-        var grouping = new Plan.Grouping(values, List.of(), List.of(new Projection(slot, slot)), List.of(List.of(slot)), List.of());
+        var grouping = new Plan.Grouping(
+                values, List.of(), List.of(new Projection(slot, slot)), List.of(List.of(slot)), List.of());
         var distinct = new GroupBy(all, false, grouping, List.of(), this);
         sites.add(new Streams.Site(values, values.from(), distinct, false));
         return (run, outer, prefix) -> (run.streamed(distinct) == null ? all : distinct).run(run, outer, prefix);
@@ -304,11 +305,13 @@ final class PlanCompiler {
         Side left = side(() -> arm(both.left(), both));
         Side right = side(() -> arm(both.right(), both));
         if (UsedSlots.appends(both)) {
-            return new Append(List.of(left.input(), right.input()), used.of(both), List.of(left.scans(), right.scans()));
+            return new Append(
+                    List.of(left.input(), right.input()), used.of(both), List.of(left.scans(), right.scans()));
         } else if (both.operator() == Query.SetOperator.UNION) {
             throw new IllegalArgumentException("Only a recursion has a UNION that is no grouping");
         }
-        return new CompareSets(left.input(), right.input(), used.of(both), both.operator() == Query.SetOperator.INTERSECT, both.all());
+        return new CompareSets(
+                left.input(), right.input(), used.of(both), both.operator() == Query.SetOperator.INTERSECT, both.all());
     }
 
     private Operator arm(Plan.Select arm, Plan.Combination of) {
@@ -359,8 +362,8 @@ final class PlanCompiler {
     private Operator grouping(Plan.Grouping grouping) {
         boolean correlated = isCorrelated(grouping);
         var calls = new ArrayList<>(used.among(grouping.aggregates()));
-        boolean onlyTotals = grouping.keys().isEmpty()
-                && calls.stream().allMatch(call -> hidesOrder((Aggregate) call.value()));
+        boolean onlyTotals =
+                grouping.keys().isEmpty() && calls.stream().allMatch(call -> hidesOrder((Aggregate) call.value()));
         var joins = new JoinCompiler(this);
         Operator rows = onlyTotals
                 ? joins.inAnyOrder(grouping.from(), grouping.where(), correlated)

@@ -1,6 +1,5 @@
 package io.tidewater.executor.operator;
 
-import java.util.Set;
 import io.tidewater.base.MemoryAccount;
 import io.tidewater.base.Work;
 import io.tidewater.dialect.plan.Evaluator;
@@ -13,6 +12,7 @@ import io.tidewater.scan.Scan;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.IntFunction;

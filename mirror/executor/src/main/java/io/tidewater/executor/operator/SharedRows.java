@@ -33,8 +33,7 @@ final class SharedRows {
     RowSet view(QueryRun run) {
         return rows.isEmpty()
                 ? RowSet.EMPTY
-                : rows.view(
-                        this, new ColumnGroup(slots, rows.size(), ColumnGroup.Access.ANY_ROWS, new Columns(run)));
+                : rows.view(this, new ColumnGroup(slots, rows.size(), ColumnGroup.Access.ANY_ROWS, new Columns(run)));
     }
 
     private final class Columns implements ColumnGroup.Source {

@@ -11,8 +11,6 @@ import org.jspecify.annotations.Nullable;
 record Side(Operator input, Set<Integer> scans) implements Operator {
     @Override
     public RowSet run(QueryRun run, RowSet outer, @Nullable Prefix prefix) {
-        return run.takesBlocks() && !run.streamsOneOf(scans)
-                ? run.held(input)
-                : input.run(run, outer, prefix);
+        return run.takesBlocks() && !run.streamsOneOf(scans) ? run.held(input) : input.run(run, outer, prefix);
     }
 }

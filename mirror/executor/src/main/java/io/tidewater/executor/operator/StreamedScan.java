@@ -1,6 +1,5 @@
 package io.tidewater.executor.operator;
 
-import java.util.function.IntFunction;
 import com.google.common.base.Throwables;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.tidewater.base.MemoryAccount;
@@ -17,6 +16,7 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -87,7 +87,8 @@ final class StreamedScan implements Folding.Folded {
         }
         Partial all = Objects.requireNonNull(ready.getAndSet(null));
         if (way.pads()) {
-            all.add(whole.forBlocks(way.scans().getFirst(), sides, whole.betweenSteps()).afterLastBlock());
+            all.add(whole.forBlocks(way.scans().getFirst(), sides, whole.betweenSteps())
+                    .afterLastBlock());
         }
         return all;
     }

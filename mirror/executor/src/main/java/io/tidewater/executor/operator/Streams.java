@@ -1,15 +1,15 @@
 package io.tidewater.executor.operator;
 
-import org.jspecify.annotations.Nullable;
-import java.util.BitSet;
 import io.tidewater.dialect.ScanPlan;
 import io.tidewater.dialect.divide.BatchwiseInput;
 import io.tidewater.dialect.plan.Plan;
 import io.tidewater.scan.Scan;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.IntFunction;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** The scans that one run takes block by block. Each is the largest under a grouping or a top-N, and all else there is held whole. */
 public final class Streams {
@@ -76,7 +76,8 @@ public final class Streams {
                 || all.stream()
                         .filter(outer -> outer.all.containsAll(candidate.all))
                         .flatMap(outer -> outer.ways.stream())
-                        .allMatch(other -> candidate.all.containsAll(other.scans) || rows(other) <= rows(way) / SMALLER_SIDE);
+                        .allMatch(other ->
+                                candidate.all.containsAll(other.scans) || rows(other) <= rows(way) / SMALLER_SIDE);
     }
 
     static List<Candidate> candidates(Plan.Select query, List<ScanPlan> scans, List<Site> sites) {
