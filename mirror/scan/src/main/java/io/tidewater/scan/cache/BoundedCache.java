@@ -49,6 +49,9 @@ public final class BoundedCache {
     private final Queue recents = new Queue();
     private final Queue others = new Queue();
     private final Queue sheltered = new Queue();
+    /** If there is one, it decides in place of the queues. */
+    private @Nullable WorthRanking<Slot<?>> ranking;
+
     private long loads;
     private volatile long lentBytes;
 
@@ -61,6 +64,13 @@ public final class BoundedCache {
         this.othersBytes = othersBytes;
         this.capacityBytes = capacityBytes;
         this.environment = environment;
+    }
+
+    /** One that evicts by a {@link WorthRanking}. */
+    static BoundedCache byWorth(long capacityBytes, Environment environment) {
+        var cache = new BoundedCache(capacityBytes, environment);
+        cache.ranking = new WorthRanking<>(environment);
+        return cache;
     }
 
     public <T extends Weighed> Slot<T> newSlot() {
@@ -118,6 +128,10 @@ public final class BoundedCache {
         List<Weighed> victims = new ArrayList<>();
         long room = roomBytes();
         for (int chances = recents.slots.size() + others.slots.size() + sheltered.slots.size(); usedBytes() > room; ) {
+            if (ranking != null) {
+                ranking.leastWorth().empty(victims);
+                continue;
+            }
             if (!recents.slots.isEmpty() && !recents.slots.getFirst().favoured.getAsBoolean()) {
                 Slot<?> aged = recents.slots.getFirst();
                 aged.leaveQueue();
@@ -147,6 +161,7 @@ public final class BoundedCache {
     public final class Slot<T extends Weighed> {
         private final Queue favouredQueue;
         private final BooleanSupplier favoured;
+        private final WorthRanking<Slot<?>>.@Nullable Entry rank = ranking == null ? null : ranking.newEntry(this);
         private Queue queue = others;
         private volatile @Nullable T value;
         private @Nullable CompletableFuture<T> loading;
@@ -167,7 +182,9 @@ public final class BoundedCache {
 
         public @Nullable T getIfPresent() {
             T cached = value;
-            if (cached != null && !used) {
+            if (cached != null && rank != null) {
+                rank.noteUse();
+            } else if (cached != null && !used) {
                 used = true;
             }
             return cached;
@@ -202,6 +219,9 @@ public final class BoundedCache {
                 value = replacement;
                 weight = bytes;
                 loads++;
+                if (rank != null) {
+                    rank.enter(bytes, favoured.getAsBoolean());
+                }
                 join(properQueue());
                 victims.addAll(makeRoom());
             }
@@ -234,6 +254,9 @@ public final class BoundedCache {
                 victims.add(old);
                 value = null;
                 leaveQueue();
+                if (rank != null) {
+                    rank.leave();
+                }
             }
         }
 

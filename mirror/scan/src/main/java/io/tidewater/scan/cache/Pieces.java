@@ -7,7 +7,7 @@ import java.util.Arrays;
 /** The cache of {@link Piece}s: a budget that evicts them, and the memory that they lie in. */
 public final class Pieces {
     /** What a piece's owner and its slot keep on the heap, about. */
-    private static final int HEAP_PER_PIECE = 640;
+    private static final int HEAP_PER_PIECE = 768;
 
     /** A new piece takes its frames before it evicts others, and those are freed a moment later. */
     private static final int SLACK_SHARE = 32;
@@ -21,7 +21,7 @@ public final class Pieces {
     private final long leastWeight;
 
     public Pieces(long capacityBytes, Environment environment) {
-        budget = new BoundedCache(capacityBytes, environment);
+        budget = BoundedCache.byWorth(capacityBytes, environment);
         frames = new Frames(capacityBytes + capacityBytes / SLACK_SHARE);
         leastWeight = capacityBytes / Math.max(1, HeapShare.PIECE_HANDLES.bytes() / HEAP_PER_PIECE);
     }
