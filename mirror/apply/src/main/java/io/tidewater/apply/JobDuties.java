@@ -68,7 +68,9 @@ final class JobDuties {
     Duration index(List<JobKind> kinds, boolean onCommitter) {
         MirrorState now = state.get();
         // The committer looks only while it has jobs, and those may outlast the last index.
-boolean tried = (onCommitter || now.tables().values().stream().anyMatch(table -> !table.indexes().isEmpty()))
+        boolean tried = (onCommitter
+                        || now.tables().values().stream()
+                                .anyMatch(table -> !table.indexes().isEmpty()))
                 && runner.step(kinds, now.epoch(), onCommitter, job -> {
                     isIndexing = true;
                     return firstLane.run(job, onCommitter);

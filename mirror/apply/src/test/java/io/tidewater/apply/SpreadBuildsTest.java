@@ -136,7 +136,7 @@ class SpreadBuildsTest {
         assertThat(files.indexOf(covered.getLast()) % (FILES / 2)).isGreaterThan(FILES / 4);
     }
 
-@Test
+    @Test
     void aNewCommitterFinishesAMergeByRangesThatTheLastOneBegan() {
         var one = new Standby("one");
         var other = new Standby("other");

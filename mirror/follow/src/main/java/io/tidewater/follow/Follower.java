@@ -50,6 +50,7 @@ final class Follower {
     private static final Patience UNHURRIED =
             new Patience(Duration.ofMillis(200), Duration.ofSeconds(5), Cancellation.NONE);
     private static final Duration MAX_WARMING = Duration.ofSeconds(5);
+    private static final Duration MAX_WARMING_OF_INDEXES = Duration.ofSeconds(20);
     private static final Duration SWEEP_INTERVAL = Duration.ofSeconds(3);
     /** How long the metalog may seem to stand still before the floor is asked whether it does. */
     private static final Duration IDLE_CONFIRMATION = Duration.ofSeconds(1);
@@ -375,7 +376,10 @@ final class Follower {
         newest.ifPresent(version -> {
             try {
                 if (!sameFiles(version, timeline.history().version())) {
-                    now.preparation.warmVersion(version, limit);
+                    now.preparation.warmVersion(
+                            version,
+                            Comparators.max(limit, Comparators.min(MAX_WARMING_OF_INDEXES, retention.dividedBy(6))),
+                            limit);
                 }
             } finally {
                 adopt(timeline, version, foundNanos);
@@ -403,6 +407,11 @@ final class Follower {
 
     CompletableFuture<Void> nextFetch() {
         return current().map(now -> now.preparation.nextFetch()).orElseGet(CompletableFuture::new);
+    }
+
+    /** The same. */
+    boolean extendTails() {
+        return current().map(now -> now.preparation.extendTails()).orElse(false);
     }
 
     /** The same. */

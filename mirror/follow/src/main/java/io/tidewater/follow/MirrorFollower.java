@@ -233,6 +233,12 @@ public final class MirrorFollower implements Mirror, AutoCloseable {
                 environment.await(next, VERSIONS_PERIOD);
             }
         });
+        loop("index new changes", () -> {
+            CompletableFuture<Void> next = follower.nextFetch();
+            if (!follower.extendTails()) {
+                environment.await(next, VERSIONS_PERIOD);
+            }
+        });
         loop("prepare new changes", () -> {
             CompletableFuture<Void> next = follower.nextFetch();
             if (!follower.warmBatches()) {
@@ -314,6 +320,7 @@ public final class MirrorFollower implements Mirror, AutoCloseable {
             try {
                 followMetalog(isClient() ? CLIENT_PERIOD : Duration.ZERO);
                 follower.fetchBatches();
+                follower.extendTails();
                 follower.warmBatches();
             } finally {
                 // Only a newer version can make room for more batches.

@@ -31,6 +31,7 @@ final class Preparation {
     private final TableCaches caches;
     private volatile CompletableFuture<Void> nextFetch = new CompletableFuture<>();
     private volatile long fetchedBatch;
+    private long tailsBatch;
     private long warmedBatch;
     private Set<Integer> warmedTables = Set.of();
 
@@ -55,13 +56,24 @@ final class Preparation {
             List<TableParts> tables =
                     caches.inUse(head::has).stream().map(head::parts).toList();
             new Warmer(caches, BATCH_LIMIT).fetch(files(tables, pendingAfter(fetchedBatch, tables)));
-            caches.tails().follow(head);
         } finally {
             fetchedBatch = history.headBatch();
             CompletableFuture<Void> awaited = nextFetch;
             nextFetch = new CompletableFuture<>();
             awaited.complete(null);
         }
+        return true;
+    }
+
+    /** Adds what has been fetched to the tails, while the next batches are being fetched. Otherwise as {@link #fetchBatches}. */
+    boolean extendTails() {
+        long through = fetchedBatch;
+        History history = timeline.history();
+        if (tailsBatch >= through) {
+            return false;
+        }
+        tailsBatch = through;
+        caches.tails().follow(history.at(caches, Math.max(through, history.servedBatch())));
         return true;
     }
 
@@ -134,8 +146,13 @@ final class Preparation {
         warmer.fetchRecent(tables);
     }
 
-    /** Warms the files that the version brings, for at most the limit. It must be one that can be adopted. */
-    void warmVersion(MirrorState version, Duration limit) {
+    /**
+     * Warms the files that the version brings, for at most the limit. It must be one that can be adopted.
+     *
+     * @param indexesLimit for the pages and deletes that come first. Every tenant would wait for those, while the old version serves all.
+     */
+    void warmVersion(MirrorState version, Duration indexesLimit, Duration limit) {
+        var ofIndexes = new Warmer(caches, indexesLimit);
         var warmer = new Warmer(caches, limit);
         History history = timeline.history();
         if (!history.canAdopt(version)) {
@@ -157,7 +174,13 @@ final class Preparation {
         }
         caches.runPages()
                 .keeper()
-                .prepare(history.version().tables(), version.tables(), Set.copyOf(caches.inUse(after::has)), limit);
+                .prepare(
+                        history.version().tables(),
+                        version.tables(),
+                        Set.copyOf(caches.inUse(after::has)),
+                        indexesLimit);
+        tables.forEach(ofIndexes::fetchDeletes);
+        prepareIndexes(after);
         List<List<Part>> whole = new ArrayList<>();
         for (int i = 0; i < tables.size(); i++) {
             TableParts table = tables.get(i);
@@ -167,8 +190,7 @@ final class Preparation {
         }
         warmer.fetch(files(tables, whole));
         decode(warmer, tables, added);
-        tables.forEach(warmer::fetchDeletes);
-        prepareIndexes(after);
+
         // The first pass takes long enough for further batches to arrive.
         for (int pass = 0; pass < 2 && timeline.history().canAdopt(version); pass++) {
             History adopted = timeline.history().adopt(version);

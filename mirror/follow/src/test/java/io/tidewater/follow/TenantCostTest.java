@@ -173,7 +173,7 @@ class TenantCostTest {
 
     @Test
     void aTailStaysWithinItsShareOfTheCacheAndServesAgainOnceApplyHasCaughtUp() {
-        int cacheBytes = 3 << 20;
+        int cacheBytes = 2 << 20;
         MirrorFollower node = indexedNode(environment, cacheBytes);
         long next = ROWS;
         long expected = 200;
@@ -193,7 +193,7 @@ class TenantCostTest {
             expected += Math.min(size, 1);
             Scan scan = scans(node, ordersOf(SMALL)).getFirst();
             assertThat(Scans.rows(scan)).hasSize((int) expected);
-            assertThat(caches(node).tails().bytes()).isLessThanOrEqualTo(cacheBytes / 3L);
+            assertThat(caches(node).tails().bytes()).isLessThanOrEqualTo(cacheBytes / 2L);
             served.add(scan.counts().index().orElseThrow().endsWith("with the tail"));
         }
         assertThat(served).containsExactly(true, true, false, false, true, true);

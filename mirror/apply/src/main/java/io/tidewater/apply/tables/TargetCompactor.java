@@ -151,7 +151,6 @@ public final class TargetCompactor {
                     .toList();
             outputs.finish();
             List<CompactionRuns> runs = results.stream()
-                    
                     .map(result -> CompactionRuns.writeSmall(
                             bench,
                             vectors,

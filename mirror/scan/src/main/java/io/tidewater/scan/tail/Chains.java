@@ -83,6 +83,14 @@ final class Chains {
         return chanceOf(hash) == 1 ? matching((int) HEAD.getAcquire(heads, bucket(hash)), hash) : END;
     }
 
+    boolean hasAtLeast(int count, long hash) {
+        int entry = first(hash);
+        for (int met = 1; met < count && entry != END; met++) {
+            entry = next(entry, hash);
+        }
+        return entry != END;
+    }
+
     int next(int entry, long hash) {
         return matching(entries[FIELDS * entry + PREVIOUS], hash);
     }

@@ -17,8 +17,19 @@ record Piece(Batches batches, TailColumn[] columns) {
      */
     record Batches(long after, long through, long afterPosition, long firstPosition) {}
 
-    boolean hasKey(int row, ColumnVector[] key, int keyRow) {
-        for (int i = 0; i < key.length; i++) {
+    /** Whether any of so many rows from one on has the key. */
+    boolean hasKey(int first, int rows, ColumnVector[] key, int keyRow) {
+        for (int row = first; row < first + rows; row++) {
+            if (hasKey(row, key, keyRow)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** The last column differs most often. */
+    private boolean hasKey(int row, ColumnVector[] key, int keyRow) {
+        for (int i = key.length - 1; i >= 0; i--) {
             if (!columns[i].has(row, key[i], keyRow)) {
                 return false;
             }

@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -70,14 +71,18 @@ final class TableTail {
         if (applied < floor) {
             return null;
         }
-        Tail known = tail;
-        if (known == null
-                || known.through() < tables.batch()
-                || known.after() > applied
-                || !known.layout().serves(schema, index)) {
+        BooleanSupplier serves = () -> {
+            Tail now = tail;
+            return now != null
+                    && now.through() >= tables.batch()
+                    && now.after() <= applied
+                    && now.layout().serves(schema, index);
+        };
+        if (!serves.getAsBoolean()) {
             indexIds.add(index.id());
-            known = turn.<@Nullable Tail>take(caches.storage().environment(), () -> extended(tables, index));
+            turn.take(caches.storage().environment(), serves, () -> extend(tables, index));
         }
+        Tail known = tail;
         return known != null && known.layout().serves(schema, index) ? known : null;
     }
 
@@ -88,11 +93,11 @@ final class TableTail {
     void follow(TablesAtBatch head) {
         Tail known = tail;
         if (known != null && known.through() < head.batch()) {
-            var _ = turn.<@Nullable Tail>take(caches.storage().environment(), () -> extended(head, null));
+            turn.take(caches.storage().environment(), () -> false, () -> extend(head, null));
         }
     }
 
-    private @Nullable Tail extended(TablesAtBatch tables, @Nullable IndexDefinition index) {
+    private void extend(TablesAtBatch tables, @Nullable IndexDefinition index) {
         TableParts parts = tables.parts(tableId);
         TableSchema schema = parts.table().schema();
         long applied = tables.applied().batch().value();
@@ -100,7 +105,7 @@ final class TableTail {
         boolean fits = open != null && open.layout().fits(schema);
         if (open != null && !fits && tables.batch() <= open.through()) {
             // The snapshot is from before the columns changed.
-            return null;
+            return;
         }
         if (open == null
                 || !fits
@@ -118,7 +123,6 @@ final class TableTail {
         } finally {
             publish(open);
         }
-        return tail;
     }
 
     private List<IndexDefinition> indexesOf(TableParts parts) {
@@ -174,6 +178,11 @@ final class TableTail {
             open.append(batches.get(i), segments.get(i), view, all.roomFor(bytes));
             floor = open.after() > before ? Math.max(floor, open.after()) : floor;
             account(open.retainedBytes());
+            Tail shown = tail;
+            if (shown == null || open.through() >= shown.through()) {
+                publish(open);
+                turn.reportProgress();
+            }
         }
     }
 
@@ -195,14 +204,13 @@ final class TableTail {
         }
         long batch = Math.max(overdue, needed);
         if (batch > floor) {
-            var _ = turn.take(caches.storage().environment(), () -> {
+            turn.take(caches.storage().environment(), () -> false, () -> {
                 TailWriter open = writer;
                 if (open != null && batch <= open.through()) {
                     floor = Math.max(floor, batch);
                     open.dropThrough(batch);
                     publish(open);
                 }
-                return batch;
             });
         }
     }

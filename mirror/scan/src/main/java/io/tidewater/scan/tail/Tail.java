@@ -12,9 +12,8 @@ import org.jspecify.annotations.Nullable;
  * @param after the batch before the first
  * @param pieces has so many as {@code count}, in the order of the log
  * @param firstPiece the number by which the hash tables know the first of them
- * @param byKey each key of each segment of rewrites. Inserts replace no row.
- * @param byFirstKeyColumn the same by the key's first column alone, with one entry for each stretch. Children's rewrites come many to a
- *     parent, so these stay in the processor's caches.
+ * @param byKey each key of each segment of rewrites, by its own hash or in a stretch by that of its first column. Inserts replace no row.
+ * @param byFirstKeyColumn one entry for each stretch of those, however long
  * @param byColumn for each searched column, the stretches of rows with one value, without those that their own piece hides
  */
 record Tail(

@@ -67,18 +67,10 @@ final class TailColumn {
             return null;
         }
         int[] codes = new int[strings.entryCount()];
-        long[] known = Bits.allocate(codes.length);
         for (int row = 0; row < strings.size(); row++) {
-            int entry = strings.entry(row);
-            if (!Bits.get(known, entry) && !strings.isNull(row)) {
-                Bits.set(known, entry);
-                codes[entry] = table.find(strings.data(), strings.start(row), strings.length(row));
-                if (codes[entry] == StringTable.NONE) {
-                    return null;
-                }
-            }
+            codes[strings.entry(row)] |= strings.isNull(row) ? 0 : 1;
         }
-        return codes;
+        return table.findAll(strings.data(), strings.offsets(), codes) ? codes : null;
     }
 
     private static long number(ColumnVector vector, int @Nullable [] codes, int row) {

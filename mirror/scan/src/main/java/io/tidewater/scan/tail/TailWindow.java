@@ -111,16 +111,19 @@ public final class TailWindow {
     }
 
     private boolean rewrites(ColumnVector[] key, int row, int fromPiece, int endPiece) {
-        if (fromPiece >= endPiece) {
-            return false;
-        }
-        long hash = Codes.hashOfKey(key, row);
+        return fromPiece < endPiece
+                && (rewrites(Codes.hash(Codes.of(key[0], row)), key, row, fromPiece, endPiece)
+                        || (key.length > 1 && rewrites(Codes.hashOfKey(key, row), key, row, fromPiece, endPiece)));
+    }
+
+    private boolean rewrites(long hash, ColumnVector[] key, int row, int fromPiece, int endPiece) {
         for (Chains table : rewrites) {
             for (int entry = table.first(hash); entry != Chains.END; entry = table.next(entry, hash)) {
                 long piece = table.piece(entry) - tail.firstPiece();
                 if (piece < fromPiece) {
                     break;
-                } else if (piece < endPiece && tail.pieces()[(int) piece].hasKey(table.firstRow(entry), key, row)) {
+                } else if (piece < endPiece
+                        && tail.pieces()[(int) piece].hasKey(table.firstRow(entry), table.rows(entry), key, row)) {
                     return true;
                 }
             }

@@ -21,6 +21,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Appends to one tail, and drops its oldest pieces. It serves one thread at a time, and nothing that it does disturbs a reader. */
 final class TailWriter {
+    /** A reader compares its key with each row of so many stretches of so many rows, in each hash table. */
+    private static final int MOST_STRETCHES = 3;
+
+    private static final int LONGEST_STRETCH = 64;
+
     private final TailLayout layout;
     private final IntFunction<@Nullable StringTable> strings;
     private final HashIndex byKey = new HashIndex();
@@ -148,7 +153,11 @@ final class TailWriter {
 
             long number = firstPiece + count;
             ColumnVector[] key = Arrays.copyOf(vectors, keyLength);
-            long[] hidden = segment.kind() == Segment.Kind.REWRITES ? addKeys(key, operations, number) : null;
+            long[] hidden = null;
+            if (segment.kind() == Segment.Kind.REWRITES) {
+                addKeys(key, number);
+                hidden = operations == null ? null : hiddenRows(key, operations);
+            }
             for (int i = 0; i < byColumn.size(); i++) {
                 int place = TailLayout.placeIn(columns, layout.searched().get(i).id());
                 addStretches(vectors[place], hidden, byColumn.get(i), number);
@@ -159,25 +168,40 @@ final class TailWriter {
         }
     }
 
-    /** Returns the rows that are deletes, or that the next one replaces. */
-    private long[] addKeys(ColumnVector[] key, @Nullable BytesVector operations, long piece) {
+    /** The rows that are deletes, or that the next one replaces. */
+    private static long[] hiddenRows(ColumnVector[] key, BytesVector operations) {
         int rows = key[0].size();
         long[] hidden = Bits.allocate(rows);
         for (int row = 0; row < rows; row++) {
-            if (operations != null && row + 1 < rows && repeats(key, row)) {
-                Bits.set(hidden, row);
-                continue;
-            }
-            byKey.open(piece).add(Codes.hashOfKey(key, row), piece, row, 1);
-
-            if (operations != null && ChangeColumns.operation(operations, row) == Operation.DELETE) {
+            if (ChangeColumns.operation(operations, row) == Operation.DELETE || (row + 1 < rows && repeats(key, row))) {
                 Bits.set(hidden, row);
             }
-        }
-        if (key.length > 1) {
-            addStretches(key[0], null, byFirstKeyColumn, piece);
         }
         return hidden;
+    }
+
+    /** A parent's few children take one entry. Where the first column has many rows, as a tenant does, each takes its own. */
+    private void addKeys(ColumnVector[] key, long piece) {
+        int rows = key[0].size();
+        for (int first = 0, end = 1; first < rows; first = end++) {
+            while (end < rows && Codes.equal(key[0], first, end)) {
+                end++;
+            }
+            long hash = Codes.hash(Codes.of(key[0], first));
+            Chains table = byKey.open(piece);
+            if (key.length == 1 || (end - first <= LONGEST_STRETCH && !table.hasAtLeast(MOST_STRETCHES, hash))) {
+                table.add(hash, piece, first, key.length == 1 ? 1 : end - first);
+            } else {
+                for (int row = first; row < end; row++) {
+                    if (row + 1 == end || !repeats(key, row)) {
+                        byKey.open(piece).add(Codes.hashOfKey(key, row), piece, row, 1);
+                    }
+                }
+            }
+            if (key.length > 1) {
+                byFirstKeyColumn.open(piece).add(hash, piece, first, end - first);
+            }
+        }
     }
 
     private static boolean repeats(ColumnVector[] key, int row) {

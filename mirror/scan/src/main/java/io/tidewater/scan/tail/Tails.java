@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 /** The tails of the tables whose indexes queries have lately read. */
 public final class Tails {
     /** They take about this share of the memory cache at most, which lends it to them. */
-    private static final int CACHE_SHARE = 3;
+    private static final int CACHE_SHARE = 2;
 
     private final TableCaches caches;
     private final Map<Integer, TableTail> tables = new ConcurrentHashMap<>();

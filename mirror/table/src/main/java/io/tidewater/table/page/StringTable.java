@@ -72,10 +72,18 @@ public final class StringTable {
     /**
      * Replaces each mark that is not zero by the code of the string between those offsets. Returns false, with the marks spoilt, if
      * there is no room for one.
-     *
-     * <p>Each step is taken for many strings before the next, so that the processor waits for their memory side by side.
      */
-    synchronized boolean internAll(byte[] bytes, int[] offsets, int[] marks) {
+    boolean internAll(byte[] bytes, int[] offsets, int[] marks) {
+        return codeAll(bytes, offsets, marks, true);
+    }
+
+    /** The same, but it adds no string, and returns false if it lacks one. */
+    public boolean findAll(byte[] bytes, int[] offsets, int[] marks) {
+        return codeAll(bytes, offsets, marks, false);
+    }
+
+    /** Each step is taken for many strings before the next, so that the processor waits for their memory side by side. */
+    private synchronized boolean codeAll(byte[] bytes, int[] offsets, int[] marks, boolean adds) {
         int[] entries = new int[INTERNED_AT_ONCE];
         int[] guesses = new int[INTERNED_AT_ONCE];
         int[] starts = new int[INTERNED_AT_ONCE];
@@ -106,7 +114,8 @@ public final class StringTable {
                         && starts[i] >= 0
                         && now.offsets[guesses[i] + 1] - starts[i] == length
                         && Words.equal(now.data, starts[i], bytes, start, length);
-                marks[entries[i]] = found ? guesses[i] : intern(bytes, start, length);
+                marks[entries[i]] =
+                        found ? guesses[i] : adds ? intern(bytes, start, length) : find(bytes, start, length);
                 if (marks[entries[i]] == NONE) {
                     return false;
                 }
