@@ -27,7 +27,7 @@ public final class SlowestQueries {
     private static final double ROUNDING = 0.95;
 
     /** Asking the kernel takes about 10 µs, so a busy node watches a sample. */
-    private static final double MOST_WATCHED_PER_SECOND = 1000;
+    private static final double MOST_WATCHED_PER_SECOND = 300;
 
     private final Environment environment;
     private final Timer times;

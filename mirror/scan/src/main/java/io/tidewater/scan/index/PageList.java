@@ -9,7 +9,7 @@ import io.tidewater.table.state.IndexRun;
 import java.util.Arrays;
 import java.util.Objects;
 
-/** Some pages of runs, in arrays that can be used again. */
+/** Some pages of runs. */
 public final class PageList {
     private static final int FIRST_CAPACITY = 16;
     private static final int BYTES_PER_PAGE = 4 * Integer.BYTES;
@@ -41,11 +41,13 @@ public final class PageList {
         return size;
     }
 
-    public void clear() {
-        Arrays.fill(runs, 0, size, null);
-        Arrays.fill(parts, 0, size, null);
-        Arrays.fill(directories, 0, size, null);
-        size = 0;
+    /** A new list of so many of its pages. */
+    public PageList first(int count) {
+        var some = new PageList();
+        for (int i = 0; i < count; i++) {
+            some.add(this, i);
+        }
+        return some;
     }
 
     public void add(PageList other, int i) {

@@ -10,6 +10,14 @@ interface Block {
     /** Appends a column's values in the first so many of these rows, which ascend. */
     void read(Column column, int[] rows, int count, ColumnBuffer into);
 
+    /**
+     * If the column is stored as stretches of numbers that ascend by this step, and has no NULL, it gives each one's first value and
+     * the row after its last. Returns their number, or else zero.
+     */
+    default int storedStretches(Column column, int step, long[] firstValues, int[] ends) {
+        return 0;
+    }
+
     /** What is known without reading any values. */
     Verdict verdict(Column column, ValueTest test);
 

@@ -6,6 +6,7 @@ import io.tidewater.scan.split.Predicate;
 import io.tidewater.table.page.ColumnBuffer;
 import io.tidewater.table.schema.Column;
 import io.tidewater.table.schema.ValueOrder;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 
@@ -25,7 +26,9 @@ sealed interface BlockFilter {
     }
 
     private static List<BlockFilter> of(List<Predicate> terms) {
-        return terms.stream().map(BlockFilter::of).toList();
+        List<BlockFilter> filters = new ArrayList<>(terms.size());
+        terms.forEach(term -> filters.add(of(term)));
+        return filters;
     }
 
     record Within(Column column, ValueTest test) implements BlockFilter {

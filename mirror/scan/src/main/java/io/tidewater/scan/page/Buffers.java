@@ -50,7 +50,7 @@ final class Buffers {
     final int[] rows = new int[Blocks.ROWS];
 
     final int[] places = new int[Blocks.ROWS];
-    final int[] starts = new int[Blocks.ROWS + 1];
+    final Stretches stretches = new Stretches();
     final int[] found = new int[Blocks.ROWS];
     final int[] otherRows = new int[Blocks.ROWS];
     final long[] numbers = new long[Blocks.ROWS];

@@ -101,27 +101,26 @@ public final class JoinKeys {
      *
      * @param guess is tried first. A child's rows mostly come in their parents' order, and the next key is then at hand.
      */
-    private int numberOf(long code, ColumnVector vector, int row, int guess) {
-        if (guess < size && codes[guess] == code && (data == null || hasBytes(guess, (BytesVector) vector, row))) {
+    private int numberOf(long code, @Nullable ColumnVector vector, int row, int guess) {
+        if (guess < size && codes[guess] == code && hasBytes(guess, vector, row)) {
             return guess;
         }
         return code < least || code > greatest ? -1 : slots[slotOf(code, vector, row)] - 1;
     }
 
-    /** Keeps those of the chosen rows whose value is a key, which the vector has in their order. A parent's children take one search. */
-    int retain(ColumnVector vector, int count, Buffers buffers) {
-        int[] rows = buffers.rows;
-        int[] starts = buffers.starts;
-        long[] found = buffers.numbers;
-        int stretches = Codes.findStretches(vector, count, starts, found);
+    /** Keeps the chosen rows of the stretches whose value is a key, and returns their number. */
+    int retain(Stretches stretches, int[] rows) {
+        ColumnVector vector = stretches.values();
         int kept = 0;
-        for (int i = 0, guess = 0; i < stretches; i++) {
-            int from = starts[i];
-            int length = starts[i + 1] - from;
-            int key = vector.isNull(from) ? -1 : numberOf(found[i], vector, from, guess);
+        for (int i = 0, guess = 0; i < stretches.size(); i++) {
+            int from = stretches.starts[i];
+            int key = vector != null && vector.isNull(from) ? -1 : numberOf(stretches.codes[i], vector, from, guess);
             if (key >= 0) {
                 guess = key + 1;
-                if (kept != from) {
+                int length = stretches.length(i);
+                if (length == 1) {
+                    rows[kept] = rows[from];
+                } else if (kept != from) {
                     System.arraycopy(rows, from, rows, kept, length);
                 }
                 kept += length;
@@ -165,17 +164,21 @@ public final class JoinKeys {
     }
 
     /** The slot that has the value, or the free one where it belongs. */
-    private int slotOf(long code, ColumnVector vector, int row) {
+    private int slotOf(long code, @Nullable ColumnVector vector, int row) {
         int slot = home(code);
         for (int key; (key = slots[slot]) != 0; slot = (slot + 1) & (slots.length - 1)) {
-            if (codes[key - 1] == code && (data == null || hasBytes(key - 1, (BytesVector) vector, row))) {
+            if (codes[key - 1] == code && hasBytes(key - 1, vector, row)) {
                 break;
             }
         }
         return slot;
     }
 
-    private boolean hasBytes(int key, BytesVector strings, int row) {
+    /** True for numbers, which their codes tell apart. */
+    private boolean hasBytes(int key, @Nullable ColumnVector vector, int row) {
+        if (!(vector instanceof BytesVector strings)) {
+            return true;
+        }
         int length = strings.length(row);
         return offsets[key + 1] - offsets[key] == length
                 && Words.equal(requireNonNull(data), offsets[key], strings.data(), strings.start(row), length);

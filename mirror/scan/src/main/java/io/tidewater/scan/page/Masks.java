@@ -1,6 +1,5 @@
 package io.tidewater.scan.page;
 
-import io.tidewater.scan.tail.Codes;
 import io.tidewater.scan.tail.TailWindow;
 import io.tidewater.table.key.KeyEncoding;
 import io.tidewater.table.key.KeyIntersection;
@@ -21,8 +20,6 @@ final class Masks {
         /** Those of the version, and of keys that it lacks, the first to be inserted. Without a tail it gives only the version's. */
         ORIGINAL
     }
-
-    private static final int REMOVED = -1;
 
     private Masks() {}
 
@@ -49,22 +46,21 @@ final class Masks {
             if (wanted == Rows.REWRITTEN && stays && window.hasPendingRewrite(key, i)) {
                 rows[kept++] = suspected[i];
             } else if (wanted != Rows.REWRITTEN && !stays) {
-                rows[buffers.places[i]] = REMOVED;
+                Stretches.remove(rows, buffers.places[i]);
             }
         }
-        return wanted == Rows.REWRITTEN ? kept : compact(rows, count);
+        return wanted == Rows.REWRITTEN ? kept : Stretches.withoutRemoved(rows, buffers.places[0], count);
     }
 
     /** Lists the rows whose first key column a rewrite may have, and their places among the chosen. */
     private static int findSuspects(IndexView view, TailWindow window, Block block, int count, Buffers buffers) {
-        ColumnVector first = buffers.tested(block, view.keyColumns().getFirst(), buffers.rows, count)
-                .view();
-        int[] starts = buffers.starts;
-        long[] codes = buffers.numbers;
-        int stretches = Codes.findStretches(first, count, starts, codes);
+        Stretches stretches = buffers.stretches;
+        stretches.byValue(block, view.keyColumns().getFirst(), count, buffers);
+        int[] starts = stretches.starts;
+
         int[] found = buffers.found;
         int suspects = 0;
-        for (int i = 0, all = window.findRewritten(codes, stretches, found); i < all; i++) {
+        for (int i = 0, all = window.findRewritten(stretches.codes, stretches.size(), found); i < all; i++) {
             for (int place = starts[found[i]]; place < starts[found[i] + 1]; place++) {
                 buffers.places[suspects] = place;
                 buffers.otherRows[suspects++] = buffers.rows[place];
@@ -90,17 +86,8 @@ final class Masks {
         int[] order = KeyOrder.sort(keys);
         Keys sorted = keys.take(order);
         for (Keys probes : view.files().rewritesOf(() -> sorted)) {
-            KeyIntersection.forEachMatch(sorted, probes, (row, _) -> rows[order[row]] = REMOVED);
+            KeyIntersection.forEachMatch(sorted, probes, (row, _) -> Stretches.remove(rows, order[row]));
         }
-        return compact(rows, count);
-    }
-
-    private static int compact(int[] rows, int count) {
-        int kept = 0;
-        for (int i = 0; i < count; i++) {
-            rows[kept] = rows[i];
-            kept += rows[i] == REMOVED ? 0 : 1;
-        }
-        return kept;
+        return Stretches.withoutRemoved(rows, 0, count);
     }
 }

@@ -75,6 +75,18 @@ final class PageBlock implements Block {
     }
 
     @Override
+    public int storedStretches(Column column, int step, long[] firstValues, int[] ends) {
+        PackedColumn packed = reader.column(column);
+        PackedNumbers stored = packed.numbers();
+        return packed.form() == ChunkForm.NUMBERS
+                        && !packed.hasNulls()
+                        && stored.hasStretches(number)
+                        && stored.step(number) == step
+                ? stored.stretches(number, firstValues, ends)
+                : 0;
+    }
+
+    @Override
     public Verdict verdict(Column column, ValueTest test) {
         PackedColumn packed = reader.column(column);
         if (packed.form() != ChunkForm.NUMBERS) {

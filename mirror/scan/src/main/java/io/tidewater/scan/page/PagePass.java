@@ -120,7 +120,7 @@ public final class PagePass {
 
     /** The next unit, or -1. */
     int take() {
-        cancellation.check();
+        cancellation.giveWay();
         if (liveRowsLeft.get() <= 0) {
             return -1;
         }
@@ -129,7 +129,7 @@ public final class PagePass {
     }
 
     /** Returns whether that was the last unit to end. */
-    boolean finish(RowsByFile.@Nullable Stretches rows) {
+    boolean finish(RowsByFile.@Nullable Noted rows) {
         if (rows != null) {
             given.add(rows);
         }

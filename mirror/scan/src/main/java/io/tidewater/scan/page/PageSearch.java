@@ -45,7 +45,7 @@ public record PageSearch(
 
     public PageSearch narrowed(Predicate term) {
         PageList left = filtered(pages, page -> term.verdict(pages.statistics(page)) != Verdict.NONE);
-        return new PageSearch(view, left, labels, tail, Predicate.All.of(Stream.of(filter, term)), keyTerms);
+        return new PageSearch(view, left, labels, tail, Predicate.All.of(List.of(filter, term)), keyTerms);
     }
 
     public PageSearch narrowed(Column column, JoinKeys keys) {
@@ -88,13 +88,15 @@ public record PageSearch(
     }
 
     private static PageList filtered(PageList pages, IntPredicate stays) {
-        var left = new PageList();
+        PageList left = null;
         for (int page = 0; page < pages.size(); page++) {
-            if (stays.test(page)) {
+            if (!stays.test(page)) {
+                left = left != null ? left : pages.first(page);
+            } else if (left != null) {
                 left.add(pages, page);
             }
         }
-        return left;
+        return left != null ? left : pages;
     }
 
     /** With only these of its pages, in this order, and without its tail's rows. */
@@ -121,11 +123,13 @@ public record PageSearch(
     public long estimatedRows() {
         int indexed = view.index().definition().columnId();
         int sorted = labels.length > 0 ? Labels.LABEL.id() : indexed;
-        Predicate others = Predicate.All.of(((Predicate.All) filter)
-                .terms().stream()
-                        .filter(term -> term.conditions()
-                                .anyMatch(condition -> condition.column().id() != indexed)));
-        boolean filters = !((Predicate.All) others).terms().isEmpty();
+        List<Predicate> terms = new ArrayList<>(((Predicate.All) filter).terms());
+        terms.removeIf(term -> term instanceof Predicate.OnColumn one
+                ? one.column().id() == indexed
+                : term.conditions().allMatch(condition -> condition.column().id() == indexed));
+        var others = new Predicate.All(terms);
+        boolean filters = !terms.isEmpty();
+
         double rows = tail.size();
         for (int page = 0; page < pages.size(); page++) {
             BoundsOfPages.Integers bounds = pages.directory(page).integerBounds(sorted);
@@ -191,7 +195,13 @@ public record PageSearch(
         output.forEach(column -> addNew(column, columns));
         view.keyColumns().forEach(column -> addNew(column, columns));
         keyTerms.forEach(term -> addNew(term.column, columns));
-        filter.conditions().forEach(condition -> addNew(condition.column(), columns));
+        for (Predicate term : ((Predicate.All) filter).terms()) {
+            if (term instanceof Predicate.OnColumn one) {
+                addNew(one.column(), columns);
+            } else {
+                term.conditions().forEach(condition -> addNew(condition.column(), columns));
+            }
+        }
         return columns;
     }
 

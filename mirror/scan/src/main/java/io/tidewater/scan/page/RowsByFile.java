@@ -18,7 +18,7 @@ final class RowsByFile {
     record OfFile(Part.Target file, RoaringBitmap rows) {}
 
     /** Stretches of neighbouring rows, in about three bytes each, since a scan notes all that it has read. */
-    static final class Stretches {
+    static final class Noted {
         private final List<Part.Target> files = new ArrayList<>();
 
         /** For each: its length and whether it begins the next of the files, then its distance from the last or from the file's start. */
@@ -51,10 +51,10 @@ final class RowsByFile {
         }
     }
 
-    private final Queue<Stretches> added = new ConcurrentLinkedQueue<>();
+    private final Queue<Noted> added = new ConcurrentLinkedQueue<>();
     private final AtomicLong bytes = new AtomicLong();
 
-    void add(Stretches some) {
+    void add(Noted some) {
         added.add(some);
         bytes.addAndGet(some.bounds.array().length + (long) Integer.BYTES * some.files.size());
     }
@@ -65,7 +65,7 @@ final class RowsByFile {
 
     List<OfFile> files() {
         Map<Part.Identity, OfFile> files = new LinkedHashMap<>();
-        for (Stretches some : added) {
+        for (Noted some : added) {
             some.addTo(file -> files.computeIfAbsent(file.identity(), _ -> new OfFile(file, new RoaringBitmap())).rows);
         }
         return List.copyOf(files.values());

@@ -41,65 +41,56 @@ public final class RunFiles {
     }
 
     /**
-     * Keeps those of the chosen rows whose entries stand for a row that the version has, and returns their number. A parent's
-     * children are mostly neighbours in their file, and such a stretch takes one look. It may read the store.
+     * Keeps those of the chosen rows whose entries stand for a row that the version has, and returns their number. Each of the
+     * buffers' stretches, which must be {@linkplain Stretches#byFileRow by rows of files}, takes one look. It may read the store.
      *
-     * @param places and {@code fileRows} have one value for each of the rows
      * @param noted is told of each stretch of a file that is there
      */
-    int retainLive(
-            TableView view,
-            long[] places,
-            long[] fileRows,
-            int count,
-            Buffers buffers,
-            RowsByFile.@Nullable Stretches noted) {
-        int[] starts = buffers.starts;
-        int stretches = findStretches(places, fileRows, count, starts);
-        int[] rows = buffers.rows;
-        int kept = 0;
-        for (int i = 0; i < stretches; i++) {
-            int from = starts[i];
-            int length = starts[i + 1] - from;
-            int place = (int) places[from];
-            Part.Target file = files[place];
-            if (file == null) {
-                continue;
-            }
+    int retainLive(TableView view, int count, Buffers buffers, RowsByFile.@Nullable Noted noted) {
+        Stretches stretches = buffers.stretches;
+        int[] suspects = buffers.found;
+        int listed = 0;
+        // No branch depends on a sieve's words, so their cache misses overlap.
+        for (int i = 0; i < stretches.size(); i++) {
+            int place = (int) stretches.codes[i];
             MaskSieve sieve = sieves.get(place);
-            sieve = sieve != null ? sieve : loadAmong(view, places, from, count);
-            int first = (int) fileRows[from];
-            if (noted != null) {
-                noted.add(file, first, length);
-            }
-            boolean whole = !sieve.mayHide(first, length) || !hidesAny(file, place, first, length);
-
-            if (length == 1) {
-                rows[kept] = rows[from];
-                kept += whole ? 1 : 0;
-            } else if (whole) {
-                System.arraycopy(rows, from, rows, kept, kept == from ? 0 : length);
-                kept += length;
-            } else {
-                for (int row = 0; row < length; row++) {
-                    rows[kept] = rows[from + row];
-                    kept += hidesAny(file, place, first + row, 1) ? 0 : 1;
-                }
+            sieve = sieve != null || files[place] == null ? sieve : loadAmong(view, stretches, i);
+            suspects[listed] = i;
+            listed += sieve == null ? 1 : sieve.chanceOf((int) stretches.fileRows[i], stretches.length(i));
+        }
+        for (int i = 0; noted != null && i < stretches.size(); i++) {
+            Part.Target file = files[(int) stretches.codes[i]];
+            if (file != null) {
+                noted.add(file, (int) stretches.fileRows[i], stretches.length(i));
             }
         }
-        return kept;
+        int firstRemoved = count;
+        for (int i = listed - 1; i >= 0; i--) {
+            firstRemoved =
+                    removeHidden(stretches, suspects[i], buffers.rows) ? stretches.starts[suspects[i]] : firstRemoved;
+        }
+        return Stretches.withoutRemoved(buffers.rows, firstRemoved, count);
     }
 
-    private static int findStretches(long[] places, long[] fileRows, int count, int[] starts) {
-        int stretches = 1;
-        starts[0] = 0;
-        for (int i = 1; i < count; i++) {
-            long differs = (places[i] ^ places[i - 1]) | (fileRows[i] ^ (fileRows[i - 1] + 1));
-            starts[stretches] = i;
-            stretches += (int) ((differs | -differs) >>> 63);
+    /** Returns whether there were any. */
+    private boolean removeHidden(Stretches stretches, int stretch, int[] rows) {
+        int place = (int) stretches.codes[stretch];
+        Part.Target file = files[place];
+        int first = (int) stretches.fileRows[stretch];
+        int length = stretches.length(stretch);
+        if (file != null && !hidesAny(file, place, first, length)) {
+            return false;
         }
-        starts[stretches] = count;
-        return stretches;
+        boolean all = file == null
+                || length == 1
+                || stored[place].hidesAll(first, length)
+                || file.deletes().recent().hidesAll(first, length);
+        for (int row = 0; row < length; row++) {
+            if (all || hidesAny(Objects.requireNonNull(file), place, first + row, 1)) {
+                Stretches.remove(rows, stretches.starts[stretch] + row);
+            }
+        }
+        return true;
     }
 
     private boolean hidesAny(Part.Target file, int place, int first, int length) {
@@ -107,10 +98,10 @@ public final class RunFiles {
     }
 
     /** If the file's deletes are cold, those of the block's other files are fetched beside them. */
-    private MaskSieve loadAmong(TableView view, long[] places, int from, int to) {
-        int place = (int) places[from];
+    private MaskSieve loadAmong(TableView view, Stretches stretches, int from) {
+        int place = (int) stretches.codes[from];
         if (!view.hasDeletesAtHand(Objects.requireNonNull(files[place]))) {
-            Arrays.stream(places, from, to)
+            Arrays.stream(stretches.codes, from, stretches.size())
                     .distinct()
                     .filter(other -> other != place)
                     .mapToObj(other -> files[(int) other])

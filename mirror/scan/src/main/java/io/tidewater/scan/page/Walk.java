@@ -4,7 +4,6 @@ import io.tidewater.scan.column.Verdict;
 import io.tidewater.scan.index.PageList;
 import io.tidewater.scan.split.Predicate;
 import io.tidewater.table.codec.CorruptDataException;
-import io.tidewater.table.index.IndexPages;
 import io.tidewater.table.page.Blocks;
 import io.tidewater.table.page.BoundsOfPages;
 import io.tidewater.table.page.ColumnBuffer;
@@ -38,7 +37,7 @@ final class Walk {
     private int blocksLeft;
     private boolean hasOneLabel;
     private boolean isLoaded;
-    private RowsByFile.@Nullable Stretches noted;
+    private RowsByFile.@Nullable Noted noted;
     private boolean finishedLast;
 
     Walk(PagePass pass, Masks.Rows wanted) {
@@ -157,7 +156,7 @@ final class Walk {
                 // Damage must show before any row of the page is given.
                 pass.loadColumns(buffers.reader);
                 isLoaded = true;
-                noted = pass.notesRows(page) ? new RowsByFile.Stretches() : null;
+                noted = pass.notesRows(page) ? new RowsByFile.Noted() : null;
             }
         } catch (CorruptDataException | MissingFileException e) {
             pass.noteDamage(page, e);
@@ -165,12 +164,10 @@ final class Walk {
             return;
         }
         if (rows > 0) {
-            long[] places =
-                    buffers.read(0, block, IndexPages.FILE, buffers.rows, rows).numbers();
-            long[] fileRows =
-                    buffers.read(1, block, IndexPages.ROW, buffers.rows, rows).numbers();
+            buffers.stretches.byFileRow(block, rows, buffers);
             RunFiles files = search.view().filesOf(search.pages().run(page));
-            count = mask(files.retainLive(search.view().files(), places, fileRows, rows, buffers, noted));
+            count = mask(files.retainLive(search.view().files(), rows, buffers, noted));
+
             pass.noteMasked(rows - count);
         }
     }
@@ -185,10 +182,11 @@ final class Walk {
         for (int i = 0; i < terms.size() && left > 0; i++) {
             Column column = terms.get(i).column();
             JoinKeys keys = terms.get(i).keys();
-            left = page < 0 || pageBlock.mayHave(column, keys)
-                    ? keys.retain(
-                            buffers.tested(block, column, buffers.rows, left).view(), left, buffers)
-                    : 0;
+            if (page >= 0 && !pageBlock.mayHave(column, keys)) {
+                return 0;
+            }
+            buffers.stretches.byValue(block, column, left, buffers);
+            left = keys.retain(buffers.stretches, buffers.rows);
         }
         return left;
     }

@@ -142,7 +142,7 @@ public sealed interface Predicate {
             return of(terms.toList());
         }
 
-        static All of(List<Predicate> terms) {
+        public static All of(List<Predicate> terms) {
             List<Predicate> flat = new ArrayList<>(terms.size());
             for (Predicate term : terms) {
                 if (term instanceof All all) {

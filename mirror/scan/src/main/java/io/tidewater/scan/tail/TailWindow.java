@@ -35,6 +35,7 @@ public final class TailWindow {
     private final int pending;
     private final int end;
     private final Chains[] rewrites;
+    private final List<Chains[]> byColumn;
     private final Chains[] rewrittenFirstColumns;
 
     TailWindow(Tail tail, int from, int pending, int end) {
@@ -43,6 +44,9 @@ public final class TailWindow {
         this.pending = pending;
         this.end = end;
         rewrites = tail.meeting(tail.byKey(), from, end);
+        byColumn = tail.byColumn().stream()
+                .map(tables -> tail.meeting(tables, from, end))
+                .toList();
         rewrittenFirstColumns = tail.meeting(tail.byFirstKeyColumn(), from, end);
     }
 
@@ -139,7 +143,7 @@ public final class TailWindow {
         long[] stretches = TailRows.NO_STRETCHES;
         int found = 0;
         int searched = TailLayout.placeIn(tail.layout().searched(), column.id());
-        for (Chains table : tail.meeting(tail.byColumn().get(searched), from, end)) {
+        for (Chains table : byColumn.get(searched)) {
             for (int i = 0; i < count; i++) {
                 long hash = Codes.hash(codes[i]);
                 for (int entry = table.first(hash); entry != Chains.END; entry = table.next(entry, hash)) {

@@ -58,6 +58,10 @@ public final class Mask {
         return count > 0 && (length == 1 ? rows.contains(first) : rows.intersects(first, (long) first + length));
     }
 
+    public boolean hidesAll(int first, int length) {
+        return count >= length && rows.contains(first, (long) first + length);
+    }
+
     /** Made at the first call. It takes up to four bytes for each stretch of hidden rows, which {@link #retainedBytes} leaves out. */
     public MaskSieve sieve() {
         MaskSieve known = sieve;

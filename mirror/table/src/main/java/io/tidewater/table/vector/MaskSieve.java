@@ -44,12 +44,18 @@ public final class MaskSieve {
 
     /** False only if the mask hides none of so many rows from one on. */
     public boolean mayHide(int first, int length) {
+        return chanceOf(first, length) == 1;
+    }
+
+    /** The same as one or zero. */
+    public int chanceOf(int first, int length) {
         int from = first >>> shift;
         int to = (first + length - 1) >>> shift;
         if (from >>> 6 == to >>> 6) {
-            return (words[Math.min(from >>> 6, words.length - 1)] & (-1L << from) & (-1L >>> ~to)) != 0;
+            long hit = words[Math.min(from >>> 6, words.length - 1)] & (-1L << from) & (-1L >>> ~to);
+            return (int) ((hit | -hit) >>> 63);
         }
         int end = (int) Math.min(to + 1L, (long) Long.SIZE * words.length);
-        return Bits.nextSet(words, Math.min(from, end - 1), end) < end;
+        return Bits.nextSet(words, Math.min(from, end - 1), end) < end ? 1 : 0;
     }
 }
