@@ -27,6 +27,7 @@ import io.tidewater.engine.worker.Worker;
 import io.tidewater.engine.worker.WorkerProtocol.Order;
 import io.tidewater.engine.worker.Workers;
 import io.tidewater.executor.operator.CompiledQuery;
+import io.tidewater.pgsql.PgException;
 import io.tidewater.scan.Cancellation;
 import io.tidewater.scan.Scan;
 import java.lang.management.ManagementFactory;
@@ -79,6 +80,7 @@ public final class QueryEngine implements AutoCloseable {
     private final Admission admission;
     private final UnsentResults unsent;
     private final ResultCache results;
+    private final LongAdder refusals = new LongAdder();
     private final LongAdder heavyRuns = new LongAdder();
     private final LongAdder quickRunsInWorker = new LongAdder();
 
@@ -93,7 +95,7 @@ public final class QueryEngine implements AutoCloseable {
         results = new ResultCache(limits.resultCacheBytes());
         metrics.watch("queries_running", admission::running);
         metrics.watch("queries_queued", admission::queued);
-        metrics.watch("queries_refused_total", admission::refused);
+        metrics.watch("queries_refused_total", () -> admission.refused() + refusals.sum());
         metrics.watch("heavy_queries_total", heavyRuns::sum);
         metrics.watch(
                 "engine_memory_bytes",
@@ -115,6 +117,12 @@ public final class QueryEngine implements AutoCloseable {
     /** How many queries wait for a place. */
     public int queued() {
         return admission.queued();
+    }
+
+    /** For a query that is refused before it gets here. */
+    public PgException refusal() {
+        refusals.increment();
+        return Failures.overloaded();
     }
 
     /** Starts the worker ahead of the first query that needs it. */

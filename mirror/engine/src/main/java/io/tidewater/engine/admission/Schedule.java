@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  *   <li>So that nobody starves, a quarter of the places are lent, a tick at a time, to users who have none and to old queries.
  * </ul>
  *
- * There is a place for each core. Small seats may take twice as many, since waking a thread can take as long as their work.
+ * There is a place for each core. Small seats may take more, since waking a thread can take longer than their work.
  */
 final class Schedule {
     static final long OLD_NANOS = Duration.ofMillis(250).toNanos();
@@ -65,6 +65,7 @@ final class Schedule {
     }
 
     private final int cores;
+    private final int smallPlaces;
     private final Consumer<Seat> placed;
     private final Map<String, Share> shares = new HashMap<>();
     private final Map<Tenant, Part> parts = new HashMap<>();
@@ -77,7 +78,8 @@ final class Schedule {
     private int seats;
 
     /** @param placed is told of each seat that gets a place */
-    Schedule(int cores, Consumer<Seat> placed) {
+    Schedule(int cores, int smallPlaces, Consumer<Seat> placed) {
+        this.smallPlaces = smallPlaces;
         this.cores = cores;
         this.placed = placed;
     }
@@ -148,7 +150,7 @@ final class Schedule {
             Seat next = next();
             if (running.size() >= cores) {
                 boolean displaced = swaps++ <= cores && makeRoom(next);
-                if (!displaced && (next.rank() > 0 || running.size() >= 2 * cores)) {
+                if (!displaced && (next.rank() > 0 || running.size() >= smallPlaces)) {
                     return;
                 }
             }

@@ -7,11 +7,13 @@ import java.util.concurrent.locks.LockSupport;
 
 /** Stops and wakes threads as a {@link Schedule} says. */
 final class Scheduler {
+    private static final int SMALL_PER_CORE = 4;
+
     private final List<Seat> placed = new ArrayList<>();
     private final Schedule schedule;
 
     Scheduler(int cores) {
-        schedule = new Schedule(cores, seat -> {
+        schedule = new Schedule(cores, SMALL_PER_CORE * cores, seat -> {
             if (!seat.thread.equals(Thread.currentThread())) {
                 placed.add(seat);
             }

@@ -19,7 +19,7 @@ class ScheduleTest {
     private static final long MILLI = 1_000_000;
 
     private final List<Seat> placed = new ArrayList<>();
-    private Schedule schedule = new Schedule(2, placed::add);
+    private Schedule schedule = new Schedule(2, 4, placed::add);
     private long now;
 
     @Test
@@ -89,7 +89,7 @@ class ScheduleTest {
     @ValueSource(longs = {1, 2, 3, 4, 5})
     void oneUsersQueriesGoInTheModelsOrder(long seed) {
         var random = new Random(seed);
-        schedule = new Schedule(1, placed::add);
+        schedule = new Schedule(1, 2, placed::add);
         List<Seat> present = new ArrayList<>();
         int compared = 0;
         for (int step = 0; step < 2000; step++) {
@@ -119,7 +119,7 @@ class ScheduleTest {
     void noCoreIdlesNoneIsOverbookedAndNobodyStarves(long seed) {
         var random = new Random(seed);
         int cores = 1 + random.nextInt(8);
-        schedule = new Schedule(cores, _ -> {});
+        schedule = new Schedule(cores, 2 * cores, _ -> {});
         Map<Seat, Integer> left = new HashMap<>();
         List<Seat> present = new ArrayList<>();
         int ended = 0;

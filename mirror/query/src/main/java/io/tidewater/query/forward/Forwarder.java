@@ -9,11 +9,13 @@ import com.google.common.hash.HashCode;
 import com.google.common.hash.Hashing;
 import io.micrometer.core.instrument.Counter;
 import io.tidewater.base.NodeContext;
+import io.tidewater.base.Settings;
 import io.tidewater.base.peer.QueryPeer;
 import io.tidewater.base.peer.QueryPeers;
 import io.tidewater.dialect.Execution;
 import io.tidewater.engine.QueryEngine;
 import io.tidewater.engine.admission.RunningQuery;
+import io.tidewater.engine.admission.Traffic;
 import io.tidewater.engine.result.Answer;
 import io.tidewater.pgsql.settings.SettingDefinition;
 import io.tidewater.query.owner.Division;
@@ -88,7 +90,7 @@ public final class Forwarder {
         this.engine = engine;
         this.maintained = maintained;
         this.owners = owners;
-        calls = new OwnerCalls(owners, context.environment(), context.metrics());
+        calls = new OwnerCalls(owners, context.get(Settings.QUERY_OVERLOAD_WAIT).dividedBy(2), context.environment(), context.metrics());
         routeSettings = Router.settings(context);
         answered = context.metrics().counter("owner_answers");
         declined = context.metrics().counter("owner_declines");
@@ -145,6 +147,9 @@ public final class Forwarder {
 
     private Optional<Answer> ask(Destination to, SessionRun run) {
         RunningQuery running = run.query().running();
+        if (running.traffic() == Traffic.POOLED && owners.isStalled(to.owner)) {
+            throw engine.refusal();
+        }
         OwnerCalls.Request request = (node, whole) -> request(run, to.inputs, node, whole);
         OwnerReply reply = running.whileForwarded(() -> calls.ask(to.owner, to.tenant, request, running));
         return switch (reply) {

@@ -40,8 +40,11 @@ public final class OwnerCalls {
     private final Environment environment;
     private final AtomicInteger credit = new AtomicInteger();
     private final Counter hedges;
+    private final long overdueNanos;
 
-    public OwnerCalls(Owners owners, Environment environment, Metrics metrics) {
+    /** @param overdue after how long a call counts towards its owner's being {@linkplain Owners#isStalled stalled} */
+    public OwnerCalls(Owners owners, Duration overdue, Environment environment, Metrics metrics) {
+        overdueNanos = overdue.toNanos();
         this.owners = owners;
         this.environment = environment;
         hedges = metrics.counter("owner_hedges");
@@ -97,6 +100,7 @@ public final class OwnerCalls {
         private final long startNanos = environment.nanoTime();
         private CompletableFuture<byte[]> pending;
         private boolean whole;
+        private boolean isOverdue;
         private @Nullable OwnerReply reply;
 
         Call(QueryPeer node, TenantHash tenant, Request request) {
@@ -114,6 +118,10 @@ public final class OwnerCalls {
         }
 
         void look() {
+            if (!isOverdue && !pending.isDone() && elapsedNanos() > overdueNanos) {
+                isOverdue = true;
+                owners.timesOf(node).noteOverdue(tenant);
+            }
             if (reply != null || !pending.isDone()) {
                 return;
             }
@@ -158,6 +166,9 @@ public final class OwnerCalls {
         @Override
         public void close() {
             pending.cancel(false);
+            if (isOverdue) {
+                owners.timesOf(node).noteOverdueEnded(tenant);
+            }
             if (reply == null && isLate()) {
                 owners.noteTime(node, tenant, elapsedNanos(), false);
             }

@@ -1,5 +1,7 @@
 package io.tidewater.query.owner;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
@@ -13,6 +15,13 @@ final class OwnerTimes {
     /** Of the last eight tenants. */
     private static final int MOST_LATE = 4;
 
+    /** An owner is stalled once so many calls are overdue. One tenant's count for little, since it may just be large. */
+    private static final int MOST_OVERDUE = 32;
+
+    private static final int MOST_OF_A_TENANT = 8;
+
+    private final Multiset<TenantHash> overdue = HashMultiset.create();
+    private volatile int countedOverdue;
     private volatile long quantileNanos = Duration.ofMillis(40).toNanos();
     private volatile @Nullable Long avoidedSince;
     private volatile @Nullable Long silentSince;
@@ -45,6 +54,18 @@ final class OwnerTimes {
             silentSince = isSilent ? now : null;
         }
         return isSilent && since != null ? now - since : 0;
+    }
+
+    synchronized void noteOverdue(TenantHash tenant) {
+        countedOverdue = countedOverdue + (overdue.add(tenant, 1) < MOST_OF_A_TENANT ? 1 : 0);
+    }
+
+    synchronized void noteOverdueEnded(TenantHash tenant) {
+        countedOverdue = countedOverdue - (overdue.remove(tenant, 1) <= MOST_OF_A_TENANT ? 1 : 0);
+    }
+
+    boolean isStalled() {
+        return countedOverdue >= MOST_OVERDUE;
     }
 
     boolean isAvoided(long now) {

@@ -128,12 +128,17 @@ public final class Owners {
         return isLarge(tenant) || environment.nanoTime() - strainedUntil < 0;
     }
 
+    /** Whether the calls that wait for it are taking the connections of its callers' pools, which other owners' tenants need. */
+    public boolean isStalled(QueryPeer peer) {
+        return timesOf(peer).isStalled();
+    }
+
     private static boolean isCrowded(QueryPeer node) {
         return node.standing().waiting() > MOST_WAITING;
     }
 
     private boolean isSlow(QueryPeer peer, Health health, long now) {
-        return health == Health.SLOW || timesOf(peer).isAvoided(now);
+        return health == Health.SLOW || timesOf(peer).isAvoided(now) || isStalled(peer);
     }
 
     /** Then the cause is here or everywhere, and loading their tenants as well would make it worse. */
@@ -180,7 +185,7 @@ public final class Owners {
         }
     }
 
-    private OwnerTimes timesOf(QueryPeer peer) {
+    OwnerTimes timesOf(QueryPeer peer) {
         OwnerTimes known = times.get(peer.name());
         return known != null ? known : times.computeIfAbsent(peer.name(), _ -> new OwnerTimes());
     }

@@ -3,6 +3,7 @@ package io.tidewater.query.owner;
 import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidewater.base.Metrics;
 import io.tidewater.base.peer.QueryPeer;
@@ -15,7 +16,9 @@ import io.tidewater.table.state.Labels;
 import io.tidewater.testkit.SeededEnvironment;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -35,7 +38,7 @@ class OwnersTest {
     private final List<ScriptedPeer> others = nodes.subList(1, 8);
     private final ScriptedPeer last = nodes.getLast();
     private final Owners owners = new Owners(nodes.getFirst(), ScriptedPeer.asPeers(others), clock);
-    private final OwnerCalls calls = new OwnerCalls(owners, clock, new Metrics(clock));
+    private final OwnerCalls calls = new OwnerCalls(owners, Duration.ofMillis(250), clock, new Metrics(clock));
     private final List<TenantHash> ofLast = ownedBy(last);
     private final List<Due> due = new ArrayList<>();
 
@@ -143,6 +146,40 @@ class OwnersTest {
 
         clock.sleep(Duration.ofMillis(100));
         assertThat(ownedBy(last)).isEmpty();
+    }
+
+    @Test
+    void anOwnerIsStalledWhileManyTenantsWaitLongForIt() {
+        crowd(others);
+        List<Boolean> stalled = new ArrayList<>();
+        waitInTurn(Collections.nCopies(40, ofLast.getFirst()), () -> stalled.add(owners.isStalled(last)));
+        waitInTurn(ofLast.subList(0, 31), () -> stalled.add(owners.isStalled(last)));
+        waitInTurn(ofLast.subList(0, 32), () -> {
+            stalled.add(owners.isStalled(last));
+            assertThat(ownedBy(last)).isEqualTo(ofLast);
+            others.forEach(node -> node.standing = Standing.WHOLE);
+            clock.sleep(Duration.ofSeconds(1));
+            assertThat(ownedBy(last)).isEmpty();
+        });
+        stalled.add(owners.isStalled(last));
+
+        assertThat(stalled).containsExactly(false, false, true, false);
+    }
+
+    /** Each call begins once the one before has waited for 300 ms, and all are then given up. */
+    private void waitInTurn(List<TenantHash> tenants, Runnable whileAllWait) {
+        if (tenants.isEmpty()) {
+            whileAllWait.run();
+            return;
+        }
+        long start = clock.nanoTime();
+        assertThatThrownBy(() -> calls.ask(last, tenants.getFirst(), (_, _) -> new byte[0], () -> {
+                    if (clock.nanoTime() - start > 300_000_000) {
+                        waitInTurn(tenants.subList(1, tenants.size()), whileAllWait);
+                        throw new CancellationException();
+                    }
+                }))
+                .isInstanceOf(CancellationException.class);
     }
 
     private void crowd(List<ScriptedPeer> crowded) {
