@@ -90,7 +90,11 @@ public final class Forwarder {
         this.engine = engine;
         this.maintained = maintained;
         this.owners = owners;
-        calls = new OwnerCalls(owners, context.get(Settings.QUERY_OVERLOAD_WAIT).dividedBy(2), context.environment(), context.metrics());
+        calls = new OwnerCalls(
+                owners,
+                context.get(Settings.QUERY_OVERLOAD_WAIT).dividedBy(2),
+                context.environment(),
+                context.metrics());
         routeSettings = Router.settings(context);
         answered = context.metrics().counter("owner_answers");
         declined = context.metrics().counter("owner_declines");
