@@ -2,6 +2,7 @@ package io.tidewater.cli.cluster;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.base.Ascii;
 import com.google.common.net.HostAndPort;
 import io.tidewater.base.AdminClient;
 import io.tidewater.base.ClusterConfig;
@@ -35,6 +36,10 @@ public record Addresses(ClusterConfig config) {
         String outsideSource = config.get(Settings.SOURCE_URL);
         Map<String, String> variables = new LinkedHashMap<>();
         variables.put("TIDEWATER_SOURCE_URL", outsideSource.isEmpty() ? builtInSourceUrl() : outsideSource);
+        config.furtherSources()
+                .forEach(name -> variables.put(
+                        "TIDEWATER_SOURCE_%s_URL".formatted(Ascii.toUpperCase(name)),
+                        config.forSource(name).get(Settings.SOURCE_URL)));
         variables.put("TIDEWATER_LIVE_URL", libpq(Role.QUERY, "live"));
         variables.put("TIDEWATER_APPLIED_URL", libpq(Role.QUERY, "applied"));
         variables.put("TIDEWATER_CATALOG_URI", catalog(firstQueryNode()).toString());

@@ -1,6 +1,7 @@
 package io.tidewater.cli.cluster;
 
 import io.tidewater.base.ClusterConfig;
+import io.tidewater.base.FurtherSourceSettings;
 import io.tidewater.base.NodeSpec;
 import io.tidewater.base.Role;
 import io.tidewater.base.Secret;
@@ -85,6 +86,17 @@ public record ClusterPlan(Map<Role, Integer> nodeCounts, Optional<Integer> baseP
                         .formatted(dir, fixed.name()));
             }
         }
+        Map<String, String> urls = FurtherSourceSettings.among(config.settings());
+        FurtherSourceSettings.among(settings).forEach((name, url) -> {
+            String present = urls.getOrDefault(name, "");
+            if (url.isEmpty() ? !urls.containsKey(name) : !present.isEmpty() && !present.equals(url)) {
+                throw new UserError(
+                        url.isEmpty()
+                                ? "The cluster in %s has no source %s.".formatted(dir, name)
+                                : "The source %s of the cluster in %s has another URL. Edit its file, or remove the source first."
+                                        .formatted(name, dir));
+            }
+        });
         List<NodeSpec> nodes = new ArrayList<>(config.nodes());
         new TreeMap<>(nodeCounts).forEach((role, count) -> {
             int present = config.nodes(role).size();

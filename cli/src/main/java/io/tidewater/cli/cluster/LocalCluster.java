@@ -70,6 +70,9 @@ public final class LocalCluster {
         if (PostgresMirror.isUsedBy(amended)) {
             PostgresMirror.checkSettings(amended, cluster.config);
         }
+        if (!amended.furtherSources().equals(cluster.config.furtherSources())) {
+            return NamedSources.change(cluster, amended);
+        }
         if (!amended.settings().equals(cluster.config.settings())
                 && !cluster.processes.running().isEmpty()) {
             System.err.println("Nodes that are running keep their old settings until they restart.");
@@ -86,7 +89,8 @@ public final class LocalCluster {
             return false;
         }
         if (PostgresMirror.isUsedBy(config)) {
-            PostgresMirror.install(config); // Only now, since uninstalling needs the file.
+            NamedSources.withFirst(config)
+                    .forEach(PostgresMirror::install); // Only now, since uninstalling needs the file.
         }
         return true;
     }

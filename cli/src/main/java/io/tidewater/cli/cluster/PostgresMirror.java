@@ -7,6 +7,7 @@ import io.tidewater.base.Environment;
 import io.tidewater.base.Gauges;
 import io.tidewater.base.Role;
 import io.tidewater.base.Settings;
+import io.tidewater.base.SourceStatus;
 import io.tidewater.base.UserError;
 import io.tidewater.objects.ObjectStore;
 import io.tidewater.postgres.PostgresCaptureNode;
@@ -39,6 +40,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 
 /** What the commands do beyond the usual when a cluster mirrors a real PostgreSQL. */
 public final class PostgresMirror {
@@ -70,8 +72,8 @@ public final class PostgresMirror {
     }
 
     /** Checks the database of a mirror that exists, and sets it up again. Capture is restarted if its choice differs. */
-    public static void reinstall(LocalCluster cluster) {
-        reinstall(cluster, link -> {
+    public static void reinstall(LocalCluster cluster, String source) {
+        Consumer<SourceConnection> overrule = link -> {
             if (Trace.overrule(link)) {
                 System.out.println(
                         "Capture did not take this server for the primary. It now follows it, and gives up the commits that it lacks.");
@@ -79,7 +81,17 @@ public final class PostgresMirror {
             if (PositionShift.allowWide(link)) {
                 System.out.println("Positions now pass 2^53.");
             }
-        });
+        };
+        if (source.isEmpty()) {
+            reinstall(cluster, overrule);
+            return;
+        }
+        ClusterConfig config = cluster.config().forSource(source);
+        show(config, Readiness.checkAgain(config));
+        try (SourceConnection link = Primaries.sole(config).connect()) {
+            Installation.install(link, config);
+            overrule.accept(link);
+        }
     }
 
     /** Gives the database the file's choice of tables and columns, for a command that starts no capture to do that. */
@@ -155,6 +167,11 @@ public final class PostgresMirror {
 
     /** Returns false if there was nothing to remove. */
     public static boolean uninstall(LocalCluster cluster) {
+        if (!cluster.config().furtherSources().isEmpty()) {
+            throw new UserError(
+                    "The cluster has further sources. Remove each first, as with `tidewater up --source %s=`."
+                            .formatted(cluster.config().furtherSources().getFirst()));
+        }
         try (SourceConnection link = Primaries.sole(cluster.config()).connect()) {
             Dependents.requireNone(link);
             List<String> stopped = stopCapture(cluster);
@@ -170,7 +187,7 @@ public final class PostgresMirror {
     }
 
     /** Returns the names of those that ran. */
-    private static List<String> stopCapture(LocalCluster cluster) {
+    static List<String> stopCapture(LocalCluster cluster) {
         List<String> running = runningCapture(cluster);
         cluster.requireMayStop(running);
         running.forEach(cluster::stop);
@@ -268,6 +285,15 @@ public final class PostgresMirror {
 
     /** The bound on the log, other mirrors and the withheld columns, from the database itself, so that no node need be up. */
     public static List<String> state(ClusterConfig config) {
+        return NamedSources.withFirst(config).stream()
+                .flatMap(source -> stateOf(source).stream()
+                        .map(line -> config.furtherSources().isEmpty()
+                                ? line
+                                : SourceStatus.prefix(source.sourceName()) + line))
+                .toList();
+    }
+
+    private static List<String> stateOf(ClusterConfig config) {
         return ask(
                         config,
                         link -> Streams.concat(
@@ -279,6 +305,12 @@ public final class PostgresMirror {
     }
 
     public static String slotWarning(ClusterConfig config) {
+        return NamedSources.withFirst(config).stream()
+                .map(PostgresMirror::slotWarningOf)
+                .collect(Collectors.joining(System.lineSeparator()));
+    }
+
+    private static String slotWarningOf(ClusterConfig config) {
         SourceDatabase database = SourceDatabase.of(config);
         if (ask(config, link -> SlotState.find(link).isEmpty()).orElse(false)) {
             return "%s holds no log for this mirror.".formatted(database);
@@ -286,7 +318,7 @@ public final class PostgresMirror {
         Optional<LogBound> bound = bound(config);
         boolean guarded = bound.map(LogBound::guarded)
                 .orElse(config.get(Settings.SOURCE_GUARD).equals("on"));
-        return "The replication slot %s keeps holding log in %s until the next `up`. %s `tidewater postgres uninstall` removes it."
+        return "The replication slot %s keeps holding log in %s until the next `up`. %s `tidewater %s` removes it."
                 .formatted(
                         database.name(),
                         database,
@@ -294,7 +326,10 @@ public final class PostgresMirror {
                                 ? "Writes to mirrored tables will stop %s."
                                         .formatted(
                                                 bound.map(LogBound::whenReached).orElse("at source.max_backlog"))
-                                : "Nothing bounds that log, because source.guard is off.");
+                                : "Nothing bounds that log, because source.guard is off.",
+                        config.sourceName().isEmpty()
+                                ? "postgres uninstall"
+                                : "up --source " + config.sourceName() + "=");
     }
 
     /** Empty if the database does not answer, which capture reports. */

@@ -47,6 +47,7 @@ public final class Preflight {
         }
         if (PostgresMirror.isUsedBy(config)) {
             PostgresMirror.check(config);
+            NamedSources.check(config, config.furtherSources());
         }
     }
 

@@ -5,6 +5,7 @@ import com.google.common.collect.Sets;
 import io.tidewater.base.ClusterConfig;
 import io.tidewater.base.Environment;
 import io.tidewater.base.Position;
+import io.tidewater.base.SourceStatus;
 import io.tidewater.base.UserError;
 import io.tidewater.objects.ObjectStore;
 import io.tidewater.objects.S3ObjectStore;
@@ -14,11 +15,15 @@ import io.tidewater.postgres.history.Primaries;
 import io.tidewater.scan.snapshot.ExactReader;
 import io.tidewater.scan.snapshot.Snapshot;
 import io.tidewater.table.RowDigest;
+import io.tidewater.table.metalog.Metalog;
+import io.tidewater.table.metalog.MetalogEntry;
 import io.tidewater.table.schema.SourceCursor;
 import io.tidewater.table.schema.Superseded;
 import io.tidewater.table.schema.TableSchema;
+import io.tidewater.table.source.SourceScope;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -27,6 +32,7 @@ import java.util.Set;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 
 /** Compares every table of the source with the mirror in the store, at one position, while traffic runs. */
@@ -97,7 +103,7 @@ public final class Verifier {
         }
         try (S3ObjectStore store = S3ObjectStore.open(config)) {
             return PostgresMirror.isUsedBy(config)
-                    ? verifyPostgres(config, store, reader(config, store))
+                    ? verifyAll(config, store)
                     : new RangeVerifier(config, store, share).verify();
         }
     }
@@ -106,7 +112,42 @@ public final class Verifier {
         return new ExactReader(Environment.SYSTEM, store, config.id(), CACHE_BYTES);
     }
 
-    private static Result verifyPostgres(ClusterConfig config, ObjectStore store, ExactReader reader) {
+    /** Each source at a position of its own. One that cannot be compared does not keep the others from it. */
+    private static Result verifyAll(ClusterConfig config, ObjectStore store) {
+        List<Long> positions = new ArrayList<>();
+        List<TableResult> tables = new ArrayList<>();
+        List<String> uncompared = new ArrayList<>();
+        for (ClusterConfig source : NamedSources.withFirst(config)) {
+            try {
+                Result result = verifyPostgres(source, store, scopeOf(source, store));
+                positions.addAll(result.positions());
+                tables.addAll(result.tables());
+                uncompared.addAll(result.uncompared());
+            } catch (UserError e) {
+                if (config.furtherSources().isEmpty()) {
+                    throw e;
+                }
+                uncompared.add(SourceStatus.prefix(source.sourceName()) + e.getMessage());
+            }
+        }
+        if (positions.isEmpty()) {
+            throw new UserError(String.join(" ", uncompared));
+        }
+        return new Result(positions, tables, uncompared);
+    }
+
+    private static SourceScope scopeOf(ClusterConfig source, ObjectStore store) {
+        return Metalog.chain(store, Environment.SYSTEM, source.id())
+                .head()
+                .map(head -> MetalogEntry.decode(head.payload()))
+                .orElse(MetalogEntry.EMPTY)
+                .source(source.sourceName())
+                .orElseThrow(() -> new UserError("Capture has not added it to the mirror yet."));
+    }
+
+    private static Result verifyPostgres(ClusterConfig config, ObjectStore store, SourceScope scope) {
+        var reader = new ExactReader(Environment.SYSTEM, store, config.id(), CACHE_BYTES, scope);
+        Function<TableSchema, String> name = table -> name(scope.schema(table.namespace()), table.name());
         while (true) {
             Optional<SourceCursor> before = PostgresCaptureNode.lastPublished(config, store);
             try (SourceDigests source = SourceDigests.take(config, Primaries.followed(config, store))) {
@@ -125,21 +166,23 @@ public final class Verifier {
                                 .map(SourceCursor::historyHash)
                                 .equals(before.map(SourceCursor::historyHash))
                         && PostgresCaptureNode.positionOf(source.endOfLog(), config, store) == position) {
-                    return compare(position, source, reader, snapshot);
+                    return compare(source, reader, snapshot, name);
                 }
             }
         }
     }
 
-    private static Result compare(long position, SourceDigests source, ExactReader reader, Snapshot snapshot) {
-        var mirrored = new FutureTask<>(() -> mirrorDigests(reader, snapshot));
+    private static Result compare(
+            SourceDigests source, ExactReader reader, Snapshot snapshot, Function<TableSchema, String> name) {
+        long position = snapshot.position().value();
+        var mirrored = new FutureTask<>(() -> mirrorDigests(reader, snapshot, name));
         Thread.ofPlatform().daemon().start(mirrored);
         Map<String, RowDigest> digests = source.compute(snapshot.tables()).entrySet().stream()
-                .collect(Collectors.toMap(table -> name(table.getKey()), Map.Entry::getValue));
+                .collect(Collectors.toMap(table -> name.apply(table.getKey()), Map.Entry::getValue));
         Map<String, Set<String>> misdeclared =
-                snapshot.tables().stream().collect(Collectors.toMap(Verifier::name, source::misdeclared));
+                snapshot.tables().stream().collect(Collectors.toMap(name, source::misdeclared));
         Map<String, Set<String>> miscomputed =
-                snapshot.tables().stream().collect(Collectors.toMap(Verifier::name, source::miscomputed));
+                snapshot.tables().stream().collect(Collectors.toMap(name, source::miscomputed));
         List<TableResult> results = compare(List.of(position), digests, join(mirrored)).tables().stream()
                 .map(it -> new TableResult(
                         it.name(),
@@ -153,7 +196,7 @@ public final class Verifier {
                 .map(TableResult::name)
                 .collect(Collectors.toSet());
         snapshot.tables().stream()
-                .filter(table -> different.contains(name(table)))
+                .filter(table -> different.contains(name.apply(table)))
                 .forEach(source::requireUnchanged);
         return new Result(List.of(position), results, source.leftOut());
     }
@@ -164,17 +207,21 @@ public final class Verifier {
                         "The mirror has not reached position %d. `tidewater status` says why.".formatted(position)));
     }
 
-    private static Map<String, RowDigest> mirrorDigests(ExactReader reader, Snapshot snapshot) {
+    private static Map<String, RowDigest> mirrorDigests(
+            ExactReader reader, Snapshot snapshot, Function<TableSchema, String> name) {
         return Lists.partition(snapshot.tables(), TABLES_AT_ONCE).stream()
-                .flatMap(wave ->
-                        Environment.SYSTEM
-                                .inParallel(wave, table -> Map.entry(name(table), reader.digest(snapshot, table)))
-                                .stream())
+                .flatMap(wave -> Environment.SYSTEM
+                        .inParallel(wave, table -> Map.entry(name.apply(table), reader.digest(snapshot, table)))
+                        .stream())
                 .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue));
     }
 
     static String name(TableSchema table) {
-        return table.namespace().equals("public") ? table.name() : table.namespace() + "." + table.name();
+        return name(table.namespace(), table.name());
+    }
+
+    private static String name(String schema, String table) {
+        return schema.equals("public") ? table : schema + "." + table;
     }
 
     static Result compare(List<Long> positions, Map<String, RowDigest> source, Map<String, RowDigest> mirror) {

@@ -358,12 +358,12 @@ public final class BenchCommand implements Callable<Integer> {
         }
         if (history.isEmpty()
                 && variants.contains(Workload.Variant.LIVED_IN)
-                && (LocalCluster.exists(cluster.dir) || cluster.shape.source != null)) {
+                && (LocalCluster.exists(cluster.dir) || !cluster.shape.sources.isEmpty())) {
             throw new UserError("lived_in needs a new cluster with the built-in source, or one with source.base_rows.");
         }
         if (name == Name.PORTAL
                 && !LocalCluster.exists(cluster.dir)
-                && cluster.shape.source == null
+                && cluster.shape.sources.isEmpty()
                 && !variants.contains(Workload.Variant.UUID_KEYS)) {
             variants.add(Workload.Variant.LIVED_IN);
         }

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 @Command(
@@ -35,8 +36,15 @@ public final class PostgresCommand {
 
     @Command(
             description = "Sets the database up again, as after `uninstall` or a restore from before the mirror began.")
-    void install(@Mixin DirOption folder) {
-        PostgresMirror.reinstall(open(folder));
+    void install(
+            @Mixin DirOption folder,
+            @Option(
+                            names = "--source",
+                            paramLabel = "NAME",
+                            defaultValue = "",
+                            description = "The further source to set up, in place of the first.")
+                    String source) {
+        PostgresMirror.reinstall(open(folder), source);
     }
 
     @Command(

@@ -1,14 +1,20 @@
 package io.tidewater.cli.command;
 
+import io.tidewater.base.FurtherSourceSettings;
 import io.tidewater.base.Role;
 import io.tidewater.base.Settings;
+import io.tidewater.base.UserError;
 import io.tidewater.cli.cluster.ClusterPlan;
 import io.tidewater.objects.S3Location;
+import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
@@ -16,6 +22,8 @@ import picocli.CommandLine.Option;
 
 /** The options that say what a cluster consists of. */
 final class ShapeOptions {
+    private static final Pattern NAMED_SOURCE = Pattern.compile("([^:/=]*)=(.*)");
+
     @Option(names = "--store-nodes", paramLabel = "N", description = "Nodes of the built-in store (default: 3).")
     @Nullable
     Integer storeNodes;
@@ -51,10 +59,10 @@ final class ShapeOptions {
 
     @Option(
             names = "--source",
-            paramLabel = "URL",
-            description = "Mirrors this postgresql:// database instead of the built-in source.")
-    @Nullable
-    String source;
+            paramLabel = "[NAME=]URL",
+            description =
+                    "Mirrors this postgresql:// database instead of the built-in source. Repeat it, with a name, for each further database. NAME= with no URL removes one.")
+    List<String> sources = new ArrayList<>();
 
     @Option(
             names = "--store",
@@ -74,7 +82,17 @@ final class ShapeOptions {
         putIfGiven(counts, Role.QUERY, queryNodes);
         Map<String, String> all = new HashMap<>();
         putIfGiven(all, Settings.STORE_LATENCY.name(), storeLatency);
-        putIfGiven(all, Settings.SOURCE_URL.name(), source);
+        for (String source : sources) {
+            Matcher named = NAMED_SOURCE.matcher(source);
+            boolean hasName = named.matches();
+            if (all.put(
+                            hasName ? FurtherSourceSettings.key(named.group(1)) : Settings.SOURCE_URL.name(),
+                            hasName ? named.group(2) : source)
+                    != null) {
+                throw new UserError(
+                        "Give each --source but one a name of its own, as in --source billing=postgresql://host/billing.");
+            }
+        }
         putIfGiven(all, Settings.STORE_URL.name(), store);
         if (store != null) {
             putIfGiven(all, Settings.STORE_ENDPOINT.name(), firstSet("AWS_ENDPOINT_URL_S3", "AWS_ENDPOINT_URL"));

@@ -3,6 +3,7 @@ package io.tidewater.cli.command;
 import io.tidewater.base.ClusterStatus;
 import io.tidewater.base.ClusterStatus.NodeStatus;
 import io.tidewater.base.Json;
+import io.tidewater.base.SourceStatus;
 import io.tidewater.cli.cluster.LocalCluster;
 import io.tidewater.cli.cluster.PostgresMirror;
 import java.util.Locale;
@@ -53,6 +54,16 @@ public final class StatusCommand implements Callable<Integer> {
                 shown("%.1f", status.lagSeconds()),
                 shown("%,d", status.sourceBacklogBytes()),
                 shown("%,d", status.pendingRows()));
+        for (SourceStatus source : status.sources()) {
+            System.out.printf(
+                    "Source    %s is %s: captured %d of %s, %s s and %s bytes behind%n",
+                    source.name().isEmpty() ? "(first)" : source.name(),
+                    source.state(),
+                    source.capturedPosition(),
+                    shown("%d", source.sourcePosition()),
+                    shown("%.1f", source.lagSeconds()),
+                    shown("%,d", source.backlogBytes()));
+        }
         if (status.storeBytes() != null) {
             System.out.printf(
                     "Store     %s objects, %s bytes%n",

@@ -4,6 +4,7 @@ import io.tidewater.base.Role;
 import io.tidewater.cli.cluster.Addresses;
 import io.tidewater.cli.cluster.ChoiceInForce;
 import io.tidewater.cli.cluster.LocalCluster;
+import io.tidewater.cli.cluster.NamedSources;
 import io.tidewater.cli.cluster.PostgresMirror;
 import io.tidewater.cli.cluster.Preflight;
 import java.util.Map;
@@ -19,6 +20,7 @@ import picocli.CommandLine.Option;
             "%nExamples:",
             "  tidewater up --source-nodes 1 --store-latency none --set apply.interval=2s",
             "  tidewater up --source postgresql://me@localhost/shop --store s3://lake/shop",
+            "  tidewater up --source postgresql://me@localhost/shop --source billing=postgresql://me@localhost/billing",
             "  tidewater up --source postgresql://me:secret@db.example.com/shop --store s3://lake/shop --no-start"
         })
 public final class UpCommand implements Runnable {
@@ -47,7 +49,8 @@ public final class UpCommand implements Runnable {
                         ? shape.plan()
                         : shape.plan().withDefaults(countsForThisMachine(), Map.of()));
         if (PostgresMirror.isUsedBy(cluster.config())) {
-            PostgresMirror.recordBound(cluster.config()); // First, since the store may be away.
+            NamedSources.withFirst(cluster.config())
+                    .forEach(PostgresMirror::recordBound); // First, since the store may be away.
         }
         Preflight.requireOwnStore(cluster.config());
         if (noStart) {

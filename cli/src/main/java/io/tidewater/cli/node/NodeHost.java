@@ -17,6 +17,7 @@ import io.tidewater.base.Threads;
 import io.tidewater.objects.CreateRace;
 import io.tidewater.objects.S3ObjectStore;
 import io.tidewater.objects.StoreException;
+import io.tidewater.table.source.SourceScope;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -64,6 +65,7 @@ public final class NodeHost {
         highest.ifPresent(it -> it.register(metrics));
         highestApplied.ifPresent(it -> metrics.watch(Gauges.HIGHEST_APPLIED, it::value));
         metrics.watch(Gauges.PID, ProcessHandle.current()::pid);
+        metrics.watch(Gauges.MAX_SOURCES, () -> SourceScope.MAX_NUMBER);
         // A child that ends between two reads is missed by both, and a counter must not fall.
         var cpuSeconds = new DoubleAccumulator(Math::max, 0);
         metrics.watch(Gauges.CPU_SECONDS, () -> {

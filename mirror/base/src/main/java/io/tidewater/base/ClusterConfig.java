@@ -2,6 +2,7 @@ package io.tidewater.base;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.collect.Maps;
 import com.google.common.hash.Hashing;
 import java.util.EnumMap;
 import java.util.HashMap;
@@ -22,12 +23,16 @@ public record ClusterConfig(UUID id, List<NodeSpec> nodes, Map<String, String> s
     /** The built-in source's one database. */
     public static final String SOURCE_DATABASE = "tidewater";
 
+    /** Marks the settings as those of one further source. No file can have it. */
+    private static final String ONLY_SOURCE = "#source";
+
     public ClusterConfig {
         nodes = List.copyOf(nodes);
         settings = Map.copyOf(settings);
         secrets = Map.copyOf(secrets);
         settings.forEach((name, text) -> settingNamed(name).parse(text));
         SettingConflicts.refuse(settings);
+        FurtherSourceSettings.check(settings);
     }
 
     /** A new cluster, with an identity and secrets of its own. */
@@ -41,6 +46,31 @@ public record ClusterConfig(UUID id, List<NodeSpec> nodes, Map<String, String> s
 
     public <T> T get(Setting<T> setting) {
         return setting.parse(settings.getOrDefault(setting.name(), setting.defaultText()));
+    }
+
+    /** The names of the further sources that are to be mirrored. */
+    public List<String> furtherSources() {
+        return List.copyOf(Maps.filterValues(FurtherSourceSettings.among(settings), url -> !url.isEmpty())
+                .keySet());
+    }
+
+    /** The cluster as what works on one source sees it: with that source's URL, and no other. The first has an empty name. */
+    public ClusterConfig forSource(String name) {
+        if (name.isEmpty()) {
+            return this;
+        }
+        if (!furtherSources().contains(name)) {
+            throw new UserError("The cluster has no source %s.".formatted(name));
+        }
+        Map<String, String> own = new HashMap<>(Maps.filterKeys(settings, key -> !FurtherSourceSettings.isKey(key)));
+        own.put(Settings.SOURCE_URL.name(), settings.getOrDefault(FurtherSourceSettings.key(name), ""));
+        own.put(ONLY_SOURCE, name);
+        return new ClusterConfig(id, nodes, own, secrets);
+    }
+
+    /** The name that {@link #forSource} was given, or else that of the first source, which is empty. */
+    public String sourceName() {
+        return settings.getOrDefault(ONLY_SOURCE, "");
     }
 
     public String secret(Secret secret) {
@@ -90,7 +120,9 @@ public record ClusterConfig(UUID id, List<NodeSpec> nodes, Map<String, String> s
     }
 
     private static Setting<?> settingNamed(String name) {
-        Setting<?> setting = Settings.byName().get(name);
+        Setting<?> setting = FurtherSourceSettings.isKey(name) || name.equals(ONLY_SOURCE)
+                ? Settings.FURTHER_SOURCE_URL
+                : Settings.byName().get(name);
         if (setting == null) {
             String group = name.substring(0, name.indexOf('.') + 1);
             List<String> similar = Settings.byName().keySet().stream()

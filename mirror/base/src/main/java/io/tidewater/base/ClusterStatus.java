@@ -22,6 +22,7 @@ public record ClusterStatus(
         @Nullable Long storeObjects,
         @Nullable Long storeBytes,
         boolean applyPaused,
+        List<SourceStatus> sources,
         List<NodeStatus> nodes) {
 
     /** The Fresh promise: a healthy mirror is never further behind than this. */
@@ -102,6 +103,11 @@ public record ClusterStatus(
             problems.add("Live views are %.0f s behind the source.".formatted(lag));
         }
         List<NodeStatus> leaders = nodes.stream().filter(NodeStatus::leader).toList();
+        List<SourceStatus> sources = leaders.stream()
+                .filter(node -> node.role() == Role.CAPTURE)
+                .findAny()
+                .map(SourceStatus::reportedBy)
+                .orElse(List.of());
         return new ClusterStatus(
                 problems.isEmpty(),
                 problems,
@@ -115,6 +121,7 @@ public record ClusterStatus(
                 highest(leaders, Gauges.STORE_OBJECTS),
                 highest(leaders, Gauges.STORE_BYTES),
                 values(leaders, Gauges.APPLY_PAUSED).anyMatch(paused -> paused.intValue() == 1),
+                sources,
                 nodes);
     }
 

@@ -6,6 +6,9 @@ import java.util.List;
 public final class Gauges {
     /** Source or capture leader: the position of the last commit. */
     public static final String SOURCE_POSITION = "source_position";
+    /** Any node: the most further sources that its release can mirror. Releases up to 0.5.1 leave it out. */
+    public static final String MAX_SOURCES = "max_further_sources";
+
     /** Source or capture leader: log that is held for capture. */
     public static final String SOURCE_BACKLOG_BYTES = "source_backlog_bytes";
     /** Source or capture leader: commits since the process started. */

@@ -37,6 +37,12 @@ public final class Settings {
     // PostgreSQL
     public static final Setting<String> SOURCE_URL =
             text("source.url", "", "The PostgreSQL database to mirror. Empty means the built-in source.");
+    /** Stands for one setting for each name. */
+    public static final Setting<String> FURTHER_SOURCE_URL = text(
+            "source.NAME.url",
+            "",
+            "A [further database](../guides/sources.md), whose schema `public` is the mirror's `NAME`. Empty removes it and its tables.");
+
     public static final Setting<String> SOURCE_TABLES =
             text("source.tables", "*", "PostgreSQL: the tables to mirror, as a list such as `orders,sales.*`.");
     public static final Setting<String> SOURCE_EXCLUDE_TABLES =

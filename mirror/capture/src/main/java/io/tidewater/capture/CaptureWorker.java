@@ -40,7 +40,8 @@ public final class CaptureWorker implements Node {
     private final Thread reader;
     private volatile boolean closed;
 
-    private CaptureWorker(ObjectStore store, UUID mirror, ChangeSource source, CaptureOptions options) {
+    private CaptureWorker(
+            ObjectStore store, UUID mirror, ChangeSource source, SourceList further, CaptureOptions options) {
         Environment environment = Environment.onThreads(
                 task -> waiters.execute(() -> meter(task)), task -> encoders.execute(() -> meter(task)));
         AppliedReader applied = new AppliedReader(environment, store, mirror);
@@ -49,28 +50,41 @@ public final class CaptureWorker implements Node {
                 store,
                 mirror,
                 source,
+                further,
                 options,
                 () -> applied.poll().totalRows());
         reader = named("capture-read-").newThread(this::run);
     }
 
     public static CaptureWorker start(NodeContext context, ObjectStore store, ChangeSource source) {
+        return start(context, store, source, SourceList.NONE);
+    }
+
+    public static CaptureWorker start(NodeContext context, ObjectStore store, ChangeSource source, SourceList further) {
         CaptureOptions options = CaptureOptions.of(
                 context.get(Settings.CAPTURE_INTERVAL), Runtime.getRuntime().maxMemory());
-        return start(store, context.config().id(), source, options, context.metrics());
+        return new CaptureWorker(store, context.config().id(), source, further, options).start(context.metrics());
     }
 
     static CaptureWorker start(
             ObjectStore store, UUID mirror, ChangeSource source, CaptureOptions options, Metrics metrics) {
-        CaptureWorker worker = new CaptureWorker(store, mirror, source, options);
+        return new CaptureWorker(store, mirror, source, SourceList.NONE, options).start(metrics);
+    }
+
+    private CaptureWorker start(Metrics metrics) {
         metrics.watch(
                 Gauges.CAPTURED_POSITION,
-                worker::published,
+                this::published,
                 entry -> entry.through().value());
-        metrics.watch("captured_rows_total", worker::published, MetalogEntry::totalRows);
-        metrics.watch(Gauges.CAPTURE_CPU_SECONDS, () -> worker.closed ? Double.NaN : worker.cpuNanos.sum() / 1e9);
-        worker.reader.start();
-        return worker;
+        metrics.watch("captured_rows_total", this::published, MetalogEntry::totalRows);
+        metrics.watch(Gauges.CAPTURE_CPU_SECONDS, () -> closed ? Double.NaN : cpuNanos.sum() / 1e9);
+        reader.start();
+        return this;
+    }
+
+    /** See {@link Capture#isStandingBy}. */
+    public boolean isStandingBy() {
+        return capture.isStandingBy();
     }
 
     @Override
@@ -85,6 +99,8 @@ public final class CaptureWorker implements Node {
 
     @Override
     public void close() {
+        boolean hasReaders =
+                published().filter(entry -> !entry.head().sources().isEmpty()).isPresent();
         closed = true;
         // An interrupt can close a file that the source is reading, so it is kept for a reader that is stuck.
         Uninterruptibles.joinUninterruptibly(reader, STEP_PATIENCE);
@@ -92,6 +108,7 @@ public final class CaptureWorker implements Node {
         Uninterruptibles.joinUninterruptibly(reader, CLOSE_PATIENCE);
         encoders.shutdownNow();
         waiters.shutdownNow();
+        var _ = Uninterruptibles.awaitTerminationUninterruptibly(waiters, hasReaders ? CLOSE_PATIENCE : Duration.ZERO);
     }
 
     private void run() {

@@ -38,6 +38,9 @@ public interface ChangeSource {
     /** The metalog holds everything up to the cursor, so the source may drop that log. Any thread may call it. */
     void published(SourceCursor cursor);
 
+    /** This node no longer leads, so it must let go of whatever another needs to resume the source. */
+    default void release() {}
+
     /** How many of the rows up to a position apply has not reached. No call comes before that is known. */
     void pendingRows(long rows, Position through);
 }

@@ -2,7 +2,6 @@ package io.tidewater.capture;
 
 import io.tidewater.base.Environment;
 import io.tidewater.base.Position;
-import io.tidewater.table.metalog.MetalogEntry;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
@@ -31,17 +30,18 @@ final class PendingRows {
         this.nextPollNanos = environment.nanoTime();
     }
 
-    void update(MetalogEntry published) {
+    /** Takes how many rows the source has published, and its position. */
+    void update(long publishedRows, Position through) {
         if (poll.isDone() && environment.nanoTime() - nextPollNanos >= 0) {
             poll.join(); // Throws if it died of an Error.
             nextPollNanos = environment.nanoTime() + POLL_INTERVAL.toNanos();
             poll = CompletableFuture.runAsync(this::poll, environment.io());
         }
         long known = applied;
-        long pending = Math.max(0, published.totalRows() - known);
-        if (known >= 0 && (pending != reportedRows || !published.through().equals(reportedThrough))) {
+        long pending = Math.max(0, publishedRows - known);
+        if (known >= 0 && (pending != reportedRows || !through.equals(reportedThrough))) {
             reportedRows = pending;
-            reportedThrough = published.through();
+            reportedThrough = through;
             source.pendingRows(pending, reportedThrough);
         }
     }

@@ -1,24 +1,32 @@
 package io.tidewater.capture;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tidewater.base.Environment;
 import io.tidewater.log.ChainWriter;
 import io.tidewater.log.LogSlot;
 import io.tidewater.table.metalog.Freshness;
+import io.tidewater.table.metalog.FurtherSources;
 import io.tidewater.table.metalog.MetalogEntry;
 import io.tidewater.table.metalog.SchemaChange;
 import io.tidewater.table.metalog.Step;
 import io.tidewater.table.metalog.TableSteps;
 import io.tidewater.table.metalog.Watermark;
 import io.tidewater.table.schema.SourceCursor;
+import io.tidewater.table.source.SourceMark;
+import io.tidewater.table.source.Stretch;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 
 /**
@@ -34,28 +42,30 @@ final class Publisher {
     private static final long MAX_MERGED_ROWS = 1_000_000;
 
     private final Environment environment;
-    private final ChangeSource source;
+    private final SortedMap<Integer, ChangeSource> sources;
     private final ChainWriter writer;
     private final ServeSchedule schedule;
     private final Queue<Batch> queued = new ConcurrentLinkedQueue<>();
     private final Queue<String> voided = new ConcurrentLinkedQueue<>();
-    private CompletableFuture<?> tail = CompletableFuture.completedFuture(null);
-    private CompletableFuture<?> inquiry = CompletableFuture.completedFuture(null);
-    private long lastSubmitNanos;
+    private volatile CompletableFuture<?> tail = CompletableFuture.completedFuture(null);
+    private final Map<Integer, CompletableFuture<?>> inquiries = new HashMap<>();
+    private volatile long lastSubmitNanos;
     private volatile MetalogEntry published;
-    private volatile Optional<Freshness> freshness = Optional.empty();
+    private volatile MetalogEntry announced;
+    private final Map<Integer, Freshness> freshness = new ConcurrentHashMap<>();
     private volatile boolean quorumLost;
     private volatile boolean stopped;
 
     /** The writer has just created its fence, which says {@code fence}. */
     Publisher(
             Environment environment,
-            ChangeSource source,
+            SortedMap<Integer, ChangeSource> sources,
             ChainWriter writer,
             MetalogEntry fence,
             CaptureOptions options) {
         this.environment = environment;
-        this.source = source;
+        this.sources = sources;
+        this.announced = fence;
         this.writer = writer;
         this.published = fence;
         this.schedule = new ServeSchedule(fence.served(), options.serveDelay());
@@ -74,6 +84,16 @@ final class Publisher {
     /** Takes the time, if there is one, before which every acknowledged commit is known to have been submitted. */
     void submitHeartbeat(OptionalLong caughtUpMicros) {
         enqueue(tail, () -> publishHeartbeat(caughtUpMicros));
+    }
+
+    /** For several sources, whose readers have vouched for their marks. */
+    void submitHeartbeat(Watermark head) {
+        enqueue(tail, () -> {
+            // A later batch may have gone out with an earlier one.
+            if (head.position().equals(published.through())) {
+                append(head, Map.of(), List.of(), List.of(), List.of());
+            }
+        });
     }
 
     /** Tells cleanup, in the next entry, that these objects will never be published. */
@@ -117,6 +137,11 @@ final class Publisher {
         return published;
     }
 
+    /** The newest entry of which the sources have been told. */
+    MetalogEntry announced() {
+        return announced;
+    }
+
     Optional<String> trouble() {
         return quorumLost ? Optional.of(Capture.NO_QUORUM) : writer.trouble();
     }
@@ -135,10 +160,14 @@ final class Publisher {
         List<SchemaChange> schemaChanges = new ArrayList<>();
         long rows = 0;
         Batch newest = null;
+        SortedMap<Integer, SourceCursor> cursors = new TreeMap<>();
+        List<Stretch> stretches = new ArrayList<>();
         while (rows < MAX_MERGED_ROWS
                 && !queued.isEmpty()
                 && queued.element().steps().isDone()) {
             newest = queued.remove();
+            cursors.putAll(newest.cursors());
+            stretches.addAll(newest.stretches());
             schemaChanges.addAll(newest.schemaChanges());
             for (TableSteps table : newest.steps().join()) {
                 steps.computeIfAbsent(table.tableId(), _ -> new ArrayList<>()).addAll(table.steps());
@@ -148,37 +177,45 @@ final class Publisher {
         if (newest == null) {
             return; // It went out with the batch before it.
         }
-        Watermark head = new Watermark(newest.last().position(), newest.last().timeMicros(), newest.freshAsOfMicros());
+
         List<TableSteps> tables = steps.entrySet().stream()
                 .map(table -> new TableSteps(table.getKey(), table.getValue()))
                 .toList();
-        source.publishing(newest.cursor());
-        if (append(head, Optional.of(newest.cursor()), rows, schemaChanges, tables)) {
-            quorumLost = false;
-            schedule.published(head, rows, environment.nanoTime());
-            source.published(newest.cursor());
+        // One of several sources is asked before its commits get their positions, since it may keep everybody waiting.
+        if (newest.head().sources().isEmpty()) {
+            cursors.forEach((number, cursor) -> source(number).publishing(cursor));
         }
+        if (append(newest.head(), cursors, stretches, schemaChanges, tables)) {
+            quorumLost = false;
+            schedule.published(published.head(), rows, environment.nanoTime());
+            cursors.forEach((number, cursor) -> source(number).published(cursor));
+            announced = published;
+        }
+    }
+
+    private ChangeSource source(int number) {
+        return requireNonNull(sources.get(number));
     }
 
     private void publishHeartbeat(OptionalLong caughtUpMicros) {
         Watermark head = published.head();
         // A leader that has been cut off also finds its log idle, so only a quorum can vouch for that.
         if (caughtUpMicros.isPresent()) {
-            quorumLost = !source.stillLeads();
+            quorumLost = !source(0).stillLeads();
         }
         if (caughtUpMicros.isPresent() && !quorumLost) {
             head = new Watermark(head.position(), head.commitTimeMicros(), caughtUpMicros.getAsLong());
         } else if (!hasMoreToServe()) {
             return;
         }
-        append(head, published.cursor(), 0, List.of(), List.of());
+        append(head, Map.of(), List.of(), List.of(), List.of());
     }
 
     /** Returns false if the publisher was stopped meanwhile, after which the source must hear nothing from it. */
     private boolean append(
-            Watermark head,
-            Optional<SourceCursor> cursor,
-            long rows,
+            Watermark reached,
+            Map<Integer, SourceCursor> moved,
+            List<Stretch> stretches,
             List<SchemaChange> schemaChanges,
             List<TableSteps> tables) {
         if (stopped) {
@@ -189,33 +226,56 @@ final class Publisher {
             voidedObjects.add(voided.remove());
         }
         MetalogEntry previous = published;
+        Watermark head = withRows(reached, previous.head(), tables);
+        Map<Integer, SourceCursor> cursors = new HashMap<>(previous.further().cursors());
+        cursors.putAll(moved);
+        Map<Integer, Freshness> claims = new HashMap<>(freshness);
         MetalogEntry entry = new MetalogEntry(
                 previous.through(),
                 head,
                 schedule.advance(head, environment.nanoTime()),
-                cursor,
-                previous.totalRows() + rows,
+                Optional.ofNullable(cursors.remove(0)).or(previous::cursor),
+                previous.totalRows()
+                        + tables.stream().mapToLong(TableSteps::rows).sum(),
                 schemaChanges,
                 tables,
                 voidedObjects,
-                freshness);
+                Optional.ofNullable(claims.remove(0)),
+                new FurtherSources(previous.further().lastNumber(), cursors, claims, stretches));
         writer.append(entry.encode());
         published = entry;
-        inquire(writer.last().slot());
+        sources.keySet().forEach(number -> inquire(number, writer.last().slot()));
         return !stopped;
     }
 
+    private static Watermark withRows(Watermark head, Watermark previous, List<TableSteps> tables) {
+        List<SourceMark> marks = head.sources().stream()
+                .map(mark -> mark.withRows(
+                        SourceMark.among(previous.sources(), mark.source().number())
+                                        .orElseThrow()
+                                        .rows()
+                                + tables.stream()
+                                        .filter(table -> mark.source().hasId(table.tableId()))
+                                        .mapToLong(TableSteps::rows)
+                                        .sum()))
+                .toList();
+        return new Watermark(head.position(), head.commitTimeMicros(), head.freshAsOfMicros(), marks);
+    }
+
     /** Asks the source what it has acknowledged, now that the slot exists. A failure only leaves the last answer standing. */
-    private void inquire(LogSlot slot) {
+    private void inquire(int number, LogSlot slot) {
+        CompletableFuture<?> inquiry = inquiries.getOrDefault(number, CompletableFuture.completedFuture(null));
         if (inquiry.isDone() && !stopped) {
             inquiry.join(); // Throws if it died of an Error.
-            inquiry = CompletableFuture.runAsync(() -> ask(slot), environment.io());
+            inquiries.put(number, CompletableFuture.runAsync(() -> ask(number, slot), environment.io()));
         }
     }
 
-    private void ask(LogSlot slot) {
+    private void ask(int number, LogSlot slot) {
         try {
-            source.acknowledgedPosition().ifPresent(position -> freshness = Optional.of(new Freshness(slot, position)));
+            source(number)
+                    .acknowledgedPosition()
+                    .ifPresent(position -> freshness.put(number, new Freshness(slot, position)));
         } catch (RuntimeException _) {
             // The next entry asks again.
         }

@@ -21,6 +21,8 @@ import java.util.Optional;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 
 /** Encodes a buffer's tables side by side, and stores all their segments as one object named with this epoch. */
 final class Uploader {
@@ -44,15 +46,32 @@ final class Uploader {
     private final Epoch epoch;
     private final PagePool pages;
     private final List<InFlight> inFlight = new ArrayList<>();
-    private long nextObject;
+    private final AtomicLong nextObject;
     private volatile Optional<String> trouble = Optional.empty();
-    private volatile boolean stopped;
+    private final AtomicBoolean stopped;
 
     Uploader(Environment environment, ObjectStore store, Epoch epoch, PagePool pages) {
+        this(environment, store, epoch, pages, new AtomicLong(), new AtomicBoolean());
+    }
+
+    private Uploader(
+            Environment environment,
+            ObjectStore store,
+            Epoch epoch,
+            PagePool pages,
+            AtomicLong nextObject,
+            AtomicBoolean stopped) {
+        this.nextObject = nextObject;
+        this.stopped = stopped;
         this.pages = pages;
         this.environment = environment;
         this.store = store;
         this.epoch = epoch;
+    }
+
+    /** One that stops with this one, and whose uploads hold up none of its own. */
+    Uploader sibling() {
+        return new Uploader(environment, store, epoch, pages, nextObject, stopped);
     }
 
     ChangeBuffer newBuffer() {
@@ -60,8 +79,8 @@ final class Uploader {
     }
 
     /** Takes over the buffer. It waits out an unreachable store, until {@link #stop}. */
-    CompletableFuture<List<TableSteps>> upload(ChangeBuffer buffer) {
-        String object = Metalog.objectKey(epoch, nextObject++);
+    synchronized CompletableFuture<List<TableSteps>> upload(ChangeBuffer buffer) {
+        String object = Metalog.objectKey(epoch, nextObject.getAndIncrement());
         List<CompletableFuture<List<TableRun.Encoded>>> runs = new ArrayList<>();
         for (List<ChangeBuffer.Part> parts : buffer.tables().values()) {
             for (ChangeBuffer.Part part : parts) {
@@ -82,7 +101,7 @@ final class Uploader {
     }
 
     /** An upload to wait for if those under way weigh this much, are too many, or cannot get through. Throws if one has failed. */
-    Optional<CompletableFuture<?>> blocker(long maxWeight) {
+    synchronized Optional<CompletableFuture<?>> blocker(long maxWeight) {
         for (Iterator<InFlight> uploads = inFlight.iterator(); uploads.hasNext(); ) {
             CompletableFuture<?> upload = uploads.next().done();
             if (upload.isDone()) {
@@ -108,7 +127,7 @@ final class Uploader {
     }
 
     void stop() {
-        stopped = true;
+        stopped.set(true);
     }
 
     static <T> CompletableFuture<List<T>> allOf(List<CompletableFuture<T>> futures) {
@@ -152,7 +171,7 @@ final class Uploader {
         var _ = RETRY.call(
                 environment,
                 () -> {
-                    if (stopped) {
+                    if (stopped.get()) {
                         throw new CancellationException("Capture has stopped");
                     }
                     CreateResult result = environment.hedged(

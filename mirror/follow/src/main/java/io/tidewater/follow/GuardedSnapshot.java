@@ -2,6 +2,7 @@ package io.tidewater.follow;
 
 import io.tidewater.base.Position;
 import io.tidewater.scan.Cancellation;
+import io.tidewater.scan.ReadException;
 import io.tidewater.scan.Scan;
 import io.tidewater.scan.ScanRequest;
 import io.tidewater.scan.snapshot.MirrorSnapshot;
@@ -10,14 +11,22 @@ import io.tidewater.scan.snapshot.Stamp;
 import io.tidewater.scan.split.Split;
 import io.tidewater.table.schema.Attributes;
 import io.tidewater.table.schema.TableSchema;
+import io.tidewater.table.source.SourceMark;
+import io.tidewater.table.source.SourceScope;
 import io.tidewater.table.state.TableState;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 
-/** A snapshot whose scans stop once the guard throws. */
-record GuardedSnapshot(MirrorSnapshot snapshot, Cancellation guard) implements Snapshot {
+/**
+ * A snapshot whose scans stop once the guard throws.
+ *
+ * @param staleSources by number, why the read may not use their tables
+ */
+record GuardedSnapshot(MirrorSnapshot snapshot, Map<Integer, String> staleSources, Cancellation guard)
+        implements Snapshot {
     @Override
     public Position position() {
         return snapshot.position();
@@ -41,6 +50,19 @@ record GuardedSnapshot(MirrorSnapshot snapshot, Cancellation guard) implements S
     @Override
     public Attributes database() {
         return snapshot.database();
+    }
+
+    @Override
+    public List<SourceMark> sources() {
+        return snapshot.sources();
+    }
+
+    @Override
+    public void requireFresh(int tableId) {
+        String reason = staleSources.get(SourceScope.ofId(tableId));
+        if (reason != null) {
+            throw new ReadException(ReadException.Reason.TOO_STALE, reason);
+        }
     }
 
     @Override
@@ -75,6 +97,7 @@ record GuardedSnapshot(MirrorSnapshot snapshot, Cancellation guard) implements S
 
     @Override
     public List<Scan> scan(List<ScanRequest> requests, Cancellation cancellation) {
+        requests.forEach(request -> requireFresh(request.tableId()));
         return snapshot.scan(requests, cancellation.and(guard));
     }
 }

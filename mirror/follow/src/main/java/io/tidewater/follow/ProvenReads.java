@@ -12,11 +12,16 @@ import io.tidewater.scan.snapshot.Snapshot;
 import io.tidewater.table.schema.LostLog;
 import io.tidewater.table.schema.SkippedPositions;
 import io.tidewater.table.schema.Superseded;
+import io.tidewater.table.source.SourceMark;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -153,27 +158,50 @@ final class ProvenReads {
     /** Where the numbers leave a doubt, a snapshot that has every commit from before the session named its own has that too. */
     boolean hasReached(MirrorSnapshot snapshot, ReadOptions options) {
         return snapshot.position().isAtOrAfter(options.minPosition())
-                && options.ownWrite().stream()
-                        .allMatch(write -> (write.isSurelyIn(snapshot) && isOfItsHistory(write, snapshot))
-                                || (snapshot.position().value() >= write.position()
-                                        && isProvenFresh(
-                                                snapshot,
-                                                Duration.ofNanos(environment.nanoTime() - write.namedNanos()))));
+                && options.ownWrite().stream().allMatch(write -> holds(snapshot, write));
+    }
+
+    private boolean holds(MirrorSnapshot snapshot, ReadOptions.OwnWrite write) {
+        if (write.isOfMirror(snapshot)) {
+            return write.isSurelyIn(snapshot);
+        }
+        OptionalInt source = write.sourceIn(snapshot.sources());
+        if (source.isEmpty()) {
+            if (follower.timeline()
+                    .map(Timeline::history)
+                    .filter(history -> write.sourceIn(
+                                    history.end(history.headBatch()).sources())
+                            .isEmpty())
+                    .isPresent()) {
+                throw new ReadException(
+                        Reason.NO_SUCH_POSITION,
+                        "tidewater.min_position names the source \"%s\", which the mirror does not have"
+                                .formatted(write.source()));
+            }
+            return false;
+        }
+        return (write.isSurelyIn(snapshot) && isOfItsHistory(write, source.getAsInt(), snapshot))
+                || ((write.source().isEmpty() ? snapshot.position().value() : snapshot.positionIn(source.getAsInt()))
+                                >= write.position()
+                        && isProvenFresh(
+                                snapshot,
+                                source.getAsInt(),
+                                Duration.ofNanos(environment.nanoTime() - write.namedNanos())));
     }
 
     /**
      * A restored PostgreSQL gives out log addresses again, and until capture reaches it that looks like an outage. So only
      * a proof shows that an address is of the mirror's history. {@code current_position()} never returns one.
      */
-    private boolean isOfItsHistory(ReadOptions.OwnWrite write, MirrorSnapshot snapshot) {
+    private boolean isOfItsHistory(ReadOptions.OwnWrite write, int source, MirrorSnapshot snapshot) {
         if (!mirrorsPostgres || write.position() >= SkippedPositions.LEAST_SHIFT) {
             return true;
         }
         return write.position() % LOG_ALIGNMENT != 0
                 && follower.timeline()
                         .map(timeline -> timeline.history().newestDatabase())
-                        .filter(newest ->
-                                Superseded.of(newest).isEmpty() && !LostLog.liesBetween(snapshot.database(), newest))
+                        .filter(newest -> Superseded.of(newest, source).isEmpty()
+                                && !LostLog.liesBetween(snapshot.database(), newest))
                         .isPresent();
     }
 
@@ -182,9 +210,26 @@ final class ProvenReads {
         mirrorsPostgres = true;
     }
 
+    /** In every source. */
     boolean isProvenFresh(MirrorSnapshot snapshot, Duration allowed) {
+        return snapshot.sources().isEmpty()
+                ? isProvenFresh(snapshot, 0, allowed)
+                : unproven(snapshot, allowed).isEmpty();
+    }
+
+    private List<SourceMark> unproven(MirrorSnapshot snapshot, Duration allowed) {
+        return snapshot.sources().stream()
+                .filter(mark -> !isProvenFresh(snapshot, mark.source().number(), allowed))
+                .toList();
+    }
+
+    private Duration staleness(SourceMark mark) {
+        return Duration.between(mark.freshAsOf(), environment.now());
+    }
+
+    private boolean isProvenFresh(MirrorSnapshot snapshot, int source, Duration allowed) {
         return follower.timeline()
-                .flatMap(timeline -> timeline.provenAge(snapshot))
+                .flatMap(timeline -> timeline.provenAge(snapshot, source))
                 .filter(age -> age.compareTo(allowed) <= 0)
                 .isPresent();
     }
@@ -192,32 +237,47 @@ final class ProvenReads {
     /** Proofs trail the log by an entry or two. The clocks decide only whether one is worth waiting for. */
     private boolean awaitsProof(MirrorSnapshot snapshot, ReadOptions options) {
         Duration allowed = options.maxStaleness();
-        return allowed != null
-                && !isProvenFresh(snapshot, allowed)
-                && staleness(snapshot).compareTo(allowed) <= 0;
+        if (allowed == null) {
+            return false;
+        }
+        return snapshot.sources().isEmpty()
+                ? !isProvenFresh(snapshot, allowed) && staleness(snapshot).compareTo(allowed) <= 0
+                : unproven(snapshot, allowed).stream()
+                        .anyMatch(mark -> staleness(mark).compareTo(allowed) <= 0);
     }
 
     Snapshot admit(MirrorSnapshot snapshot, ReadOptions options) {
         follower.restoreGuard().admitAsPresent(snapshot.position());
         Duration allowed = options.maxStaleness();
-        if (allowed != null && !isProvenFresh(snapshot, allowed)) {
-            throw new ReadException(
-                    Reason.TOO_STALE,
-                    "this node cannot prove that its data is within tidewater.max_staleness (%d ms); by the source's clock it is %d ms old"
-                            .formatted(allowed.toMillis(), staleness(snapshot).toMillis()));
+        if (allowed == null) {
+            return expiring(snapshot, Map.of());
         }
-        return expiring(snapshot);
+        if (snapshot.sources().isEmpty() && !isProvenFresh(snapshot, allowed)) {
+            throw new ReadException(Reason.TOO_STALE, tooStale("its data", allowed, staleness(snapshot)));
+        }
+        // Which of several sources the read will use is not known yet.
+        return expiring(
+                snapshot,
+                unproven(snapshot, allowed).stream()
+                        .collect(Collectors.toMap(
+                                mark -> mark.source().number(),
+                                mark -> tooStale("its data of " + mark.source(), allowed, staleness(mark)))));
+    }
+
+    private static String tooStale(String what, Duration allowed, Duration age) {
+        return "this node cannot prove that %s is within tidewater.max_staleness (%d ms); by the source's clock it is %d ms old"
+                .formatted(what, allowed.toMillis(), age.toMillis());
     }
 
     Snapshot admitPast(MirrorSnapshot snapshot) {
         follower.restoreGuard().admit(snapshot.position());
-        return expiring(snapshot);
+        return expiring(snapshot, Map.of());
     }
 
-    private Snapshot expiring(MirrorSnapshot snapshot) {
+    private Snapshot expiring(MirrorSnapshot snapshot, Map<Integer, String> staleSources) {
         // The read ends with the retention whether or not it would have met a missing file.
         long startNanos = environment.nanoTime();
-        return new GuardedSnapshot(snapshot, () -> {
+        return new GuardedSnapshot(snapshot, staleSources, () -> {
             if (environment.nanoTime() - startNanos > settings.retention().toNanos()) {
                 throw new ReadException(
                         Reason.EXPIRED,

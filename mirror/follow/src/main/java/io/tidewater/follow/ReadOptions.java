@@ -5,8 +5,13 @@ import io.tidewater.scan.Cancellation;
 import io.tidewater.scan.snapshot.Snapshot;
 import io.tidewater.table.schema.SkippedPositions;
 import io.tidewater.table.schema.Superseded;
+import io.tidewater.table.source.SourceAttributes;
+import io.tidewater.table.source.SourceMark;
+import io.tidewater.table.source.SourceScope;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
+import java.util.OptionalInt;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,12 +33,40 @@ public record ReadOptions(
      *
      * @param position as its writer knows it, which a {@linkplain SkippedPositions skip} may have outdated
      * @param namedNanos by when it had been made
+     * @param source the name of the further source that made it, or else empty
      */
-    public record OwnWrite(long position, long namedNanos) {
+    public record OwnWrite(long position, long namedNanos, String source) {
+        public OwnWrite(long position, long namedNanos) {
+            this(position, namedNanos, "");
+        }
+
         public boolean isSurelyIn(Snapshot snapshot) {
-            return Superseded.of(snapshot.database()).isEmpty()
-                    && SkippedPositions.of(snapshot.database())
-                            .includes(snapshot.position().value(), position);
+            if (isOfMirror(snapshot)) {
+                return snapshot.position().value() >= position;
+            }
+            return sourceIn(snapshot.sources()).stream()
+                    .anyMatch(
+                            number -> Superseded.of(snapshot.database(), number).isEmpty()
+                                    && SkippedPositions.ofSource(snapshot.database(), number)
+                                            .includes(snapshot.positionIn(number), position));
+        }
+
+        /** Whether it is a position of a mirror with several sources. Those lie far beyond the first source's own. */
+        boolean isOfMirror(Snapshot snapshot) {
+            return source.isEmpty()
+                    && !snapshot.sources().isEmpty()
+                    && position - snapshot.positionIn(0) > SourceAttributes.NUMBERING_GAP / 2;
+        }
+
+        /** The number of its source. */
+        OptionalInt sourceIn(List<SourceMark> marks) {
+            return source.isEmpty()
+                    ? OptionalInt.of(0)
+                    : marks.stream()
+                            .map(SourceMark::source)
+                            .filter(it -> it.name().equals(source))
+                            .mapToInt(SourceScope::number)
+                            .findAny();
         }
     }
 

@@ -39,6 +39,8 @@ final class RestoreGuard {
     /** The metalog's head as this node first found it. */
     private long firstHeadBatch = Long.MAX_VALUE;
 
+    private long firstHeadPosition = Long.MAX_VALUE;
+
     /** Takes positions that this node saw in the metalog and in the version log before it started. */
     synchronized void remember(Position published, Position applied, ClusterConfig settings) {
         rememberedApplied = applied;
@@ -80,6 +82,7 @@ final class RestoreGuard {
         }
         uncompared = Optional.empty();
         firstHeadBatch = Math.min(firstHeadBatch, history.headBatch());
+        firstHeadPosition = Math.min(firstHeadPosition, head.value());
         observe(history);
     }
 
@@ -107,7 +110,10 @@ final class RestoreGuard {
         floor = Comparators.max(floor, Superseded.servedFrom(history.newestDatabase()));
         doubted = doubted.filter(head::isAtOrBefore);
         // Capture's first commit says whether the bucket has gone back.
-        isUnconfirmed &= history.headBatch() <= firstHeadBatch;
+        // With several sources, its first entry comes before it has asked any.
+        isUnconfirmed &= history.end(history.headBatch()).sources().isEmpty()
+                ? history.headBatch() <= firstHeadBatch
+                : head.value() <= firstHeadPosition;
     }
 
     /** For a read that has not asked for the past. */

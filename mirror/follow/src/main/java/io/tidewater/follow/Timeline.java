@@ -23,8 +23,10 @@ import io.tidewater.table.state.VersionReader;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiConsumer;
 
 /**
@@ -37,7 +39,9 @@ final class Timeline {
     private final Environment environment;
     private final TableCaches caches;
     private final long maxBatchBytes;
-    private final ProvenAges ages = new ProvenAges();
+    /** By the number of their source. */
+    private final Map<Integer, ProvenAges> ages = new ConcurrentHashMap<>(Map.of(0, new ProvenAges()));
+
     private final ConfirmedSnapshot genuineLive;
     private final ConfirmedSnapshot genuineApplied;
     private final RecentSnapshots recentLive = new RecentSnapshots(2 * PASSED_BATCHES);
@@ -164,13 +168,18 @@ final class Timeline {
         return history.heapBytes() > maxBatchBytes;
     }
 
-    /** At most how long ago the source had acknowledged nothing beyond the snapshot. */
-    Optional<Duration> provenAge(Snapshot snapshot) {
-        return ages.of(
-                snapshot.position(),
-                SkippedPositions.of(snapshot.database()),
-                metalog.confirmedSlot(),
-                Moment.now(environment));
+    /** At most how long ago a source had acknowledged nothing beyond the snapshot. */
+    Optional<Duration> provenAge(Snapshot snapshot, int source) {
+        return agesOf(source)
+                .of(
+                        new Position(snapshot.positionIn(source)),
+                        SkippedPositions.ofSource(snapshot.database(), source),
+                        metalog.confirmedSlot(),
+                        Moment.now(environment));
+    }
+
+    private ProvenAges agesOf(int source) {
+        return ages.computeIfAbsent(source, _ -> new ProvenAges());
     }
 
     /** Completes when either log next moves. */
@@ -208,7 +217,8 @@ final class Timeline {
         MetalogEntry decoded = MetalogEntry.decode(entry.payload());
         History longer = history.plus(entry, decoded);
         restoreGuard.observe(longer);
-        decoded.freshness().ifPresent(ages::note);
+        decoded.freshness().ifPresent(agesOf(0)::note);
+        decoded.further().freshness().forEach((source, claim) -> agesOf(source).note(claim));
         boolean moved = longer.servedBatch() != history.servedBatch()
                 || !longer.served().equals(history.served());
         history = longer;
@@ -269,7 +279,7 @@ final class Timeline {
 
         @Override
         public void foundAbsent(long slot, Moment asked) {
-            ages.noteAbsent(slot, asked);
+            ages.values().forEach(each -> each.noteAbsent(slot, asked));
         }
 
         @Override

@@ -51,6 +51,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
 import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
 
@@ -128,7 +129,7 @@ final class TestCatalog implements AutoCloseable {
                         () -> Optional.of(new NewestAccess.Live(
                                 new NewestAccess.At(state.applied().position(), state.database()), List.of(), true)),
                         Optional::empty,
-                        () -> false),
+                        Set::of),
                 visits,
                 new Rewrites(Runtime.getRuntime().maxMemory(), _ -> {}));
     }

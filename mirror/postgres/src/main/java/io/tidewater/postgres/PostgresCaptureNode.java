@@ -8,6 +8,7 @@ import io.tidewater.base.Node;
 import io.tidewater.base.NodeContext;
 import io.tidewater.base.NodeReport;
 import io.tidewater.base.Settings;
+import io.tidewater.base.SourceStatus;
 import io.tidewater.base.UserError;
 import io.tidewater.capture.CaptureWorker;
 import io.tidewater.objects.ObjectStore;
@@ -22,13 +23,17 @@ import io.tidewater.postgres.install.RecordedChoice;
 import io.tidewater.postgres.schema.MirrorCatalog;
 import io.tidewater.table.schema.Attributes;
 import io.tidewater.table.schema.SourceCursor;
+import io.tidewater.table.source.SourceMark;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /** Runs capture beside a real PostgreSQL. Its disk is only a cache: all its state is in the metalog. */
 public final class PostgresCaptureNode implements Node {
@@ -43,6 +48,7 @@ public final class PostgresCaptureNode implements Node {
     private final NodeContext context;
     private final WatchedStore store;
     private final PostgresSource source;
+    private final FurtherDatabases further;
     private final CaptureWorker capture;
 
     private PostgresCaptureNode(NodeContext context, WatchedStore store) {
@@ -50,12 +56,80 @@ public final class PostgresCaptureNode implements Node {
         this.store = store;
         this.source = new PostgresSource(context, store);
         source.witnesses().start();
-        this.capture = CaptureWorker.start(context, store, source);
+        this.further = new FurtherDatabases(context, store);
+        this.capture = CaptureWorker.start(context, store, source, further);
         register(context.metrics());
+        Stream.concat(Stream.of(""), further.wanted().stream()).forEach(name -> register(context.metrics(), name));
+    }
+
+    /** The figures of one of several sources. */
+    private void register(Metrics metrics, String name) {
+        Supplier<Optional<SourceMark>> mark = () -> markOf(name);
+        Supplier<Optional<LogFollower.Progress>> progress =
+                () -> markOf(name).map(_ -> sources().get(name)).flatMap(PostgresSource::progress);
+        metrics.watch(SourceStatus.gauge(name, SourceStatus.CAPTURED_POSITION), mark, SourceMark::position);
+        metrics.watch(
+                SourceStatus.gauge(name, SourceStatus.COPIED),
+                mark,
+                it -> isCopied(it.source().name()) ? 1 : 0);
+        metrics.watch(
+                SourceStatus.gauge(name, SourceStatus.LAG_SECONDS),
+                () -> mark.get().filter(it -> it.freshAsOfMicros() > 0),
+                it -> Math.max(
+                        0,
+                        Duration.between(it.freshAsOf(), context.environment().now())
+                                        .toMillis()
+                                / 1e3));
+        metrics.watch(
+                SourceStatus.gauge(name, SourceStatus.POSITION),
+                () -> progress.get().flatMap(PostgresCaptureNode::endOfLog),
+                end -> end);
+        metrics.watch(
+                SourceStatus.gauge(name, SourceStatus.BACKLOG_BYTES),
+                () -> progress.get().flatMap(LogFollower.Progress::health),
+                PostgresCaptureNode::backlog);
+    }
+
+    private Optional<SourceMark> markOf(String name) {
+        return capture.published()
+                .flatMap(entry -> entry.head().sources().stream()
+                        .filter(mark -> mark.source().name().equals(name))
+                        .findAny());
+    }
+
+    private boolean isCopied(String name) {
+        return capture.published()
+                .flatMap(entry -> entry.source(name).flatMap(scope -> entry.cursorOf(scope.number())))
+                .filter(cursor -> Bookmark.of(cursor).complete())
+                .isPresent();
+    }
+
+    /** By name. */
+    private Map<String, PostgresSource> sources() {
+        Map<String, PostgresSource> all = new TreeMap<>(further.opened());
+        all.put("", source);
+        return all;
+    }
+
+    private boolean isStandingBy() {
+        return capture.isStandingBy() || (source.isStandingBy() && markOf("").isEmpty());
+    }
+
+    /** As a position of that source. */
+    private static Optional<Long> endOfLog(LogFollower.Progress progress) {
+        return progress.health().map(health -> health.endOfLog() + progress.positionShift());
+    }
+
+    /** The position that the mirror would have with all of the first source's log. */
+    private long positionWith(long endOfLog) {
+        return capture.published()
+                .map(entry -> entry.through().value()
+                        + Math.max(0, endOfLog - entry.head().positionIn(0)))
+                .orElse(endOfLog);
     }
 
     private void register(Metrics metrics) {
-        Supplier<Optional<PostgresSource>> active = () -> Optional.of(source).filter(_ -> !source.isStandingBy());
+        Supplier<Optional<PostgresSource>> active = () -> Optional.of(source).filter(_ -> !isStandingBy());
         metrics.watch("row_index_loads_total", active, PostgresSource::indexLoads);
         metrics.watch("large_value_lookups_total", active, PostgresSource::valueLookups);
         Supplier<Optional<LogFollower.Progress>> progress = () -> active.get().flatMap(PostgresSource::progress);
@@ -73,13 +147,8 @@ public final class PostgresCaptureNode implements Node {
         metrics.watch("audit_repairs_total", progress, LogFollower.Progress::auditRepairs);
         metrics.watch(
                 Gauges.SOURCE_POSITION,
-                () -> progress.get()
-                        .flatMap(now -> now.health().map(health -> health.endOfLog() + now.positionShift())),
-                end -> Math.max(
-                        end,
-                        capture.published()
-                                .map(entry -> entry.through().value())
-                                .orElse(0L)));
+                () -> progress.get().flatMap(PostgresCaptureNode::endOfLog),
+                this::positionWith);
         metrics.watch(
                 Gauges.SOURCE_BACKLOG_BYTES,
                 () -> progress.get().flatMap(LogFollower.Progress::health),
@@ -98,6 +167,11 @@ public final class PostgresCaptureNode implements Node {
                     "Cannot use the folder %s: %s".formatted(context.self().dataDir(), e.getMessage()), e);
         }
         recordBound(context.config());
+        context.config()
+                .furtherSources()
+                .forEach(name -> context.environment()
+                        .io()
+                        .execute(() -> recordBound(context.config().forSource(name))));
         return new PostgresCaptureNode(context, new WatchedStore(store, context.environment()));
     }
 
@@ -146,7 +220,7 @@ public final class PostgresCaptureNode implements Node {
     @Override
     public NodeReport report() {
         NodeReport captured = capture.report();
-        if (source.isStandingBy()) {
+        if (isStandingBy()) {
             return new NodeReport(
                     true,
                     false,
@@ -155,6 +229,21 @@ public final class PostgresCaptureNode implements Node {
                             : List.of());
         }
         List<String> problems = new ArrayList<>(captured.problems());
+        sources()
+                .forEach((name, each) -> problemsOf(each)
+                        .forEach(problem -> problems.add(
+                                markOf(name).isPresent() ? SourceStatus.prefix(name) + problem : problem)));
+        return new NodeReport(
+                captured.serving()
+                        && source.isComplete()
+                        && source.followsChoice()
+                        && further.wanted().stream().allMatch(this::isCopied),
+                captured.leader(),
+                problems);
+    }
+
+    private List<String> problemsOf(PostgresSource source) {
+        List<String> problems = new ArrayList<>();
         if (source.isCreatingSlot()) {
             problems.add("Creating the replication slot, which waits for PostgreSQL's open transactions to end.");
         }
@@ -185,8 +274,7 @@ public final class PostgresCaptureNode implements Node {
             }
             progress.health().ifPresent(health -> problems.addAll(warnings(health, backlog(health))));
         });
-        return new NodeReport(
-                captured.serving() && source.isComplete() && source.followsChoice(), captured.leader(), problems);
+        return problems;
     }
 
     private List<String> warnings(Housekeeper.Health health, long backlog) {
@@ -227,10 +315,14 @@ public final class PostgresCaptureNode implements Node {
 
     @Override
     public void close() {
-        source.witnesses().close();
-        source.cancel();
+        for (PostgresSource each : sources().values()) {
+            each.witnesses().close();
+            each.cancel();
+        }
         capture.close();
-        source.close();
-        source.awaitLastNote();
+        for (PostgresSource each : sources().values()) {
+            each.close();
+            each.awaitLastNote();
+        }
     }
 }

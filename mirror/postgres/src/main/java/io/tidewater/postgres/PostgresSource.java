@@ -13,6 +13,7 @@ import io.tidewater.capture.ChangeSource;
 import io.tidewater.capture.ResumeRequest;
 import io.tidewater.capture.disk.JournaledMap;
 import io.tidewater.capture.disk.RecentValues;
+import io.tidewater.objects.ObjectStore;
 import io.tidewater.postgres.connection.DatabaseException;
 import io.tidewater.postgres.connection.Server;
 import io.tidewater.postgres.connection.SourceConnection;
@@ -48,8 +49,11 @@ import io.tidewater.postgres.slot.SlotState;
 import io.tidewater.scan.snapshot.ExactReader;
 import io.tidewater.scan.snapshot.Snapshot;
 import io.tidewater.table.schema.Attributes;
+import io.tidewater.table.schema.Description;
 import io.tidewater.table.schema.SourceCursor;
+import io.tidewater.table.schema.SourceServer;
 import io.tidewater.table.schema.Superseded;
+import io.tidewater.table.source.SourceScope;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -72,7 +76,9 @@ final class PostgresSource implements ChangeSource, AutoCloseable {
     private static final Duration HEAD_START = Duration.ofSeconds(3);
 
     private final NodeContext context;
-    private final WatchedStore store;
+    private final SourceScope scope;
+    private final WatchedStore watched;
+    private final ObjectStore store;
     private final SourceDatabase database;
     private final CatalogStore catalogs;
     private final StoreRepair repair;
@@ -104,9 +110,16 @@ final class PostgresSource implements ChangeSource, AutoCloseable {
             RowIndex index,
             OmittedValues omittedValues) {}
 
-    PostgresSource(NodeContext context, WatchedStore store) {
+    PostgresSource(NodeContext context, WatchedStore watched) {
+        this(context, watched, SourceScope.FIRST);
+    }
+
+    /** @param context with the settings and the folder of this source alone */
+    PostgresSource(NodeContext context, WatchedStore watched, SourceScope scope) {
+        this.scope = scope;
+        this.watched = watched;
         this.context = context;
-        this.store = store;
+        this.store = scope.isFirst() ? watched : new SourceFolder(watched, scope);
         this.hints =
                 new RereadHints(new IndexingBudget(context.environment(), context.get(Settings.SOURCE_MAX_TABLE_WAIT)));
         this.database = SourceDatabase.of(context.config(), context.environment());
@@ -128,7 +141,7 @@ final class PostgresSource implements ChangeSource, AutoCloseable {
     public void resume(Optional<SourceCursor> published) {
         close();
         published.ifPresent(cursor -> highest.note(cursor.position().value())); // One that stands by learns it too.
-        if (store.isLost()) { // It can be read, but not written.
+        if (watched.isLost()) { // It can be read, but not written.
             context.environment().sleep(HEAD_START);
         }
         staleSettings.noteStart(() -> catalogAt(published.map(Bookmark::of)).map(RecordedChoice::of));
@@ -163,7 +176,7 @@ final class PostgresSource implements ChangeSource, AutoCloseable {
         // A new copy of everything would start over at each resume, and the server may have lost its statistics.
         hints.trackedTables.addAll(
                 OmittedValues.likelyTables(lease.link(), start.recovery().isEmpty()));
-        lease.offerWhile(() -> store.isLost() || DiskWatch.isHung(context.metrics()));
+        lease.offerWhile(() -> watched.isLost() || DiskWatch.isHung(context.metrics()));
         var recent = new RecentValues(
                 context.environment(),
                 context.self().dataDir().resolve("recent-rows"),
@@ -225,7 +238,11 @@ final class PostgresSource implements ChangeSource, AutoCloseable {
                     store,
                     server.trace().history() != 0);
         }
-        repair.fitLogs();
+        if (scope.isFirst()) {
+            repair.fitLogs();
+        } else {
+            TextRules.of(link).requireLike(rulesOfFirstSource(), scope.name());
+        }
         Optional<MirrorCatalog.Stored> stored = catalogAt(published);
         MirrorCatalog.Stored catalog = stored.orElseGet(() -> salvageCatalog(cursor));
         configure(link, catalog);
@@ -304,7 +321,7 @@ final class PostgresSource implements ChangeSource, AutoCloseable {
                 run,
                 shift,
                 from,
-                repair.pastGrants(mayHaveForgotten ? Salvage.fromAnotherTime(catalog) : catalog),
+                repair.pastGrants(mayHaveForgotten ? Salvage.fromAnotherTime(catalog) : catalog, scope),
                 published,
                 recovery,
                 sameHistory,
@@ -322,7 +339,7 @@ final class PostgresSource implements ChangeSource, AutoCloseable {
 
     private Optional<MirrorCatalog.Stored> catalogAt(Optional<Bookmark> published) {
         if (published.isEmpty()) {
-            return Optional.of(MirrorCatalog.Stored.EMPTY);
+            return Optional.of(Salvage.pastId(MirrorCatalog.Stored.EMPTY, scope.firstId() - 1));
         }
         Bookmark bookmark = published.get();
         return catalogs.load(bookmark.catalog()).map(it -> it.orCopiedThrough(bookmark.copiedThrough()));
@@ -331,7 +348,7 @@ final class PostgresSource implements ChangeSource, AutoCloseable {
     private MirrorCatalog.Stored salvageCatalog(Optional<SourceCursor> cursor) {
         requireNewest(cursor); // A newer catalog's writer deletes the older ones.
         Snapshot mirror = newestMirror();
-        return Salvage.fromMirror(mirror.tables(), mirror.database());
+        return Salvage.pastId(Salvage.fromMirror(mirror.tables(), mirror.database()), scope.firstId() - 1);
     }
 
     private void requireNewest(Optional<SourceCursor> cursor) {
@@ -400,7 +417,17 @@ final class PostgresSource implements ChangeSource, AutoCloseable {
     }
 
     private ExactReader openMirror() {
-        return new ExactReader(context.environment(), store, context.config().id(), MIRROR_CACHE_BYTES);
+        return new ExactReader(context.environment(), store, context.config().id(), MIRROR_CACHE_BYTES, scope);
+    }
+
+    private TextRules rulesOfFirstSource() {
+        Attributes described = new ExactReader(
+                        context.environment(), store, context.config().id(), MIRROR_CACHE_BYTES)
+                .newestDatabase();
+        if (Description.isAwaited(context.config()).test(described)) {
+            throw new UserError("It waits until the first source has been described.");
+        }
+        return TextRules.of(SourceServer.of(described));
     }
 
     /** Never claims to have caught up: the time of each tick's commit says that more exactly. */
@@ -514,6 +541,11 @@ final class PostgresSource implements ChangeSource, AutoCloseable {
         throttled = rows > context.get(Settings.SOURCE_MAX_PENDING_ROWS);
     }
 
+    @Override
+    public void release() {
+        close();
+    }
+
     /** Whether the metalog holds the whole first copy. */
     boolean isComplete() {
         return complete;
@@ -561,7 +593,7 @@ final class PostgresSource implements ChangeSource, AutoCloseable {
     }
 
     @Override
-    public void close() {
+    public synchronized void close() {
         try (var _ = lease;
                 var _ = follower;
                 var _ = resumed == null ? null : resumed.disk();

@@ -31,7 +31,8 @@ final class RecentReader {
     /** Empty if it has not been published. Positions must not fall from one call to the next. */
     Optional<Snapshot> at(Position position) {
         ExactReader open = reader();
-        if (last.filter(snapshot -> snapshot.position().equals(position)).isEmpty()) {
+        if (last.filter(snapshot -> snapshot.sourcePosition() == position.value())
+                .isEmpty()) {
             last = open.withUnverifiedAt(position, Duration.ZERO);
         }
         return last;
@@ -46,7 +47,7 @@ final class RecentReader {
     /** At a published position, where closed tables can be read too. */
     Snapshot withPartialCopiesAt(Position position) {
         ExactReader open = reader();
-        if (lastWithCopies == null || !lastWithCopies.position().equals(position)) {
+        if (lastWithCopies == null || lastWithCopies.sourcePosition() != position.value()) {
             lastWithCopies = open.withPartialCopiesAt(position);
         }
         return lastWithCopies;

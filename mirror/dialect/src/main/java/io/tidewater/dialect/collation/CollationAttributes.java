@@ -5,6 +5,9 @@ import com.github.benmanes.caffeine.cache.LoadingCache;
 import io.tidewater.base.Json;
 import io.tidewater.table.schema.Attributes;
 import io.tidewater.table.schema.Column;
+import io.tidewater.table.source.SourceAttributes;
+import io.tidewater.table.source.SourceScope;
+import io.tidewater.table.source.TableRenaming;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -27,18 +30,35 @@ public final class CollationAttributes {
 
     private static final String LIST = "list";
 
-    private static final LoadingCache<List<String>, Collations> READ = Caffeine.newBuilder()
+    private record Stored(SourceScope source, String list) {}
+
+    private static final LoadingCache<List<Stored>, Collations> READ = Caffeine.newBuilder()
             .maximumSize(8)
             .executor(Runnable::run)
             .build(lists -> new Collations(
-                    lists.stream().flatMap(list -> decode(list).stream()).toList()));
+                    lists.stream().flatMap(CollationAttributes::inMirror).toList()));
 
     private CollationAttributes() {}
 
     public static Collations of(Attributes database) {
-        return READ.get(Stream.of(USED, PREDEFINED)
+        Stream<Stored> first = Stream.of(USED, PREDEFINED)
                 .flatMap(topic -> database.get(topic + "." + LIST).stream())
-                .toList());
+                .map(list -> new Stored(SourceScope.FIRST, list));
+        Stream<Stored> further = SourceAttributes.further(database).stream()
+                .flatMap(source -> database.get(SourceAttributes.fact(source.number(), USED + "." + LIST)).stream()
+                        .map(list -> new Stored(source, list)));
+        return READ.get(Stream.concat(first, further).toList());
+    }
+
+    private static Stream<SourceCollation> inMirror(Stored stored) {
+        return decode(stored.list).stream()
+                .map(it -> new SourceCollation(
+                        TableRenaming.collation(stored.source, it.id()),
+                        stored.source.schema(it.schema()),
+                        it.name(),
+                        it.recipe(),
+                        it.version(),
+                        it.evidence()));
     }
 
     /** Empty if the column has its type's default. */

@@ -62,7 +62,10 @@ public final class Collations {
         Long standard = schema == null || schema.equals(SYSTEM_SCHEMA) ? STANDARD.get(name) : null;
         if (standard != null) {
             return standard;
-        } else if (ids.size() == 1) {
+        } else if (ids.size() == 1
+                || (!ids.isEmpty()
+                        && described(ids.getFirst()).orElseThrow().schema().equals(SYSTEM_SCHEMA))) {
+            // Several sources may each have one of PostgreSQL's own, and the first's comes first.
             return ids.getFirst();
         }
         throw PgException.unsupported("collation \"" + name + "\"")

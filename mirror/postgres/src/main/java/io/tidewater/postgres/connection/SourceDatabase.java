@@ -55,9 +55,15 @@ public record SourceDatabase(
         String secret = Hashing.hmacSha256(config.secret(Secret.CLUSTER_KEY).getBytes(UTF_8))
                 .hashString("postgres messages", UTF_8)
                 .toString();
+        // The databases of one server share the names of slots.
+        String id = config.sourceName().isEmpty()
+                ? config.id().toString().replace("-", "")
+                : Hashing.sha256()
+                        .hashString(config.id() + config.sourceName(), UTF_8)
+                        .toString();
         return new SourceDatabase(
                 SourceUrl.parse(config.get(Settings.SOURCE_URL)),
-                "tidewater_" + config.id().toString().replace("-", "").substring(0, 12),
+                "tidewater_" + id.substring(0, 12),
                 "tidewater_" + secret.substring(0, 24),
                 Optional.empty(),
                 environment);

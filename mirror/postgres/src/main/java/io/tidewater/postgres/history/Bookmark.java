@@ -64,11 +64,12 @@ public record Bookmark(
         return Json.parse(cursor.resumeToken().getBytes(UTF_8), Bookmark.class);
     }
 
-    /** The cursor at the head of the metalog. */
+    /** The cursor that the {@linkplain ClusterConfig#sourceName settings' source} has at the head of the metalog. */
     public static Optional<SourceCursor> newestCursor(ClusterConfig config, ObjectStore store) {
         return Metalog.chain(store, Environment.SYSTEM, config.id())
                 .head()
-                .flatMap(entry -> MetalogEntry.decode(entry.payload()).cursor());
+                .map(entry -> MetalogEntry.decode(entry.payload()))
+                .flatMap(entry -> entry.source(config.sourceName()).flatMap(source -> entry.cursorOf(source.number())));
     }
 
     /** For a foundation of the metalog, from which no log can be read on. */

@@ -3,6 +3,7 @@ package io.tidewater.postgres.history;
 import io.tidewater.base.Environment;
 import io.tidewater.base.Json;
 import io.tidewater.base.Position;
+import io.tidewater.base.UserError;
 import io.tidewater.capture.ResumeRequest;
 import io.tidewater.objects.ObjectStore;
 import io.tidewater.postgres.schema.MirrorCatalog;
@@ -13,6 +14,7 @@ import io.tidewater.table.access.Grants;
 import io.tidewater.table.metalog.MetalogEntry;
 import io.tidewater.table.metalog.Watermark;
 import io.tidewater.table.schema.SourceCursor;
+import io.tidewater.table.source.SourceScope;
 import io.tidewater.table.state.LogFit;
 import io.tidewater.table.state.Progress;
 import io.tidewater.table.state.TableState;
@@ -52,7 +54,7 @@ public final class StoreRepair {
     }
 
     /** Restored users may be newer than the catalog, and a grant must not come to mean another table. */
-    public MirrorCatalog.Stored pastGrants(MirrorCatalog.Stored catalog) {
+    public MirrorCatalog.Stored pastGrants(MirrorCatalog.Stored catalog, SourceScope source) {
         try {
             return Salvage.pastId(
                     catalog,
@@ -62,7 +64,7 @@ public final class StoreRepair {
                                             user.grants().tables(),
                                             user.grants().feeds()))
                                     .flatMap(selection -> selection.tableIds().stream())
-                                    .filter(id -> !Grants.OWN_IDS.contains(id))
+                                    .filter(id -> !Grants.OWN_IDS.contains(id) && source.hasId(id))
                                     .reduce(0, Math::max));
         } catch (UncheckedIOException _) {
             return catalog; // A damaged list admits nobody.
@@ -71,6 +73,11 @@ public final class StoreRepair {
 
     private LogFit.Foundation foundation(LogFit.Misfit misfit, MetalogEntry last) {
         Progress reached = misfit.reached();
+        if (!last.head().sources().isEmpty() || !reached.head().sources().isEmpty()) {
+            throw new UserError(
+                    "The logs in the store do not fit each other, and a mirror of several sources cannot begin again by itself. Restore the whole bucket to one moment, or make a new mirror. "
+                            + misfit.reason());
+        }
         Watermark end = reached.position().isAfter(last.through()) ? reached.head() : last.head();
         Position position = end.position();
         MirrorCatalog.Stored catalog = catalogs.newest()

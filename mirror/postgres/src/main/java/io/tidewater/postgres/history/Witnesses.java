@@ -11,6 +11,8 @@ import io.tidewater.base.NodeContext;
 import io.tidewater.base.NodeSpec;
 import io.tidewater.base.Role;
 import io.tidewater.objects.ObjectStore;
+import io.tidewater.table.metalog.Metalog;
+import io.tidewater.table.metalog.MetalogEntry;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -44,6 +46,8 @@ public final class Witnesses implements AutoCloseable {
         this.highest = highest;
         this.nodes = config.nodes().stream()
                 .filter(node -> node.role() != Role.STORE && !node.equals(context.self()))
+                // They know the mirror's positions, and only the first source can take those past a restore.
+                .filter(_ -> config.sourceName().isEmpty())
                 .toList();
     }
 
@@ -90,8 +94,11 @@ public final class Witnesses implements AutoCloseable {
             // Read after the answer, so the store is behind it only if it has gone back.
             if (seen > highest.value()
                     && seen
-                            > Bookmark.newestCursor(config, store)
-                                    .map(it -> it.position().value())
+                            > Metalog.chain(store, environment, config.id())
+                                    .head()
+                                    .map(head -> MetalogEntry.decode(head.payload())
+                                            .through()
+                                            .value())
                                     .orElse(0L)) {
                 highest.note(seen);
             }

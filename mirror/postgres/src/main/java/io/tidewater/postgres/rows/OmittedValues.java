@@ -189,8 +189,7 @@ public final class OmittedValues implements AutoCloseable {
         }
         boolean all = mayNoteAll && recent.hasRoomFor(exact.summary(table.id()).targetBytes());
         // Beside an attached partition that waits, the others go on, and the newer notes of their rows may expire.
-        BooleanSupplier isValid =
-                () -> table.lacking().isEmpty() || exact.position().value() >= recent.completeAfter();
+        BooleanSupplier isValid = () -> table.lacking().isEmpty() || exact.sourcePosition() >= recent.completeAfter();
         return noting(exact, table.schema(), all ? List.of() : unknownKeys(table.schema(), update, upcoming), isValid);
     }
 
@@ -283,7 +282,7 @@ public final class OmittedValues implements AutoCloseable {
 
     private Snapshot currentMirror() {
         if (mirror == null
-                || mirror.position().value() < recent.completeAfter()
+                || mirror.sourcePosition() < recent.completeAfter()
                 || environment.nanoTime() - mirrorNanos > SNAPSHOT_LIFE.toNanos()) {
             mirror = newestMirror.get();
             mirrorNanos = environment.nanoTime();

@@ -281,6 +281,8 @@ public final class SessionRights {
         }
         // Whoever takes a role wants its limits.
         return new Rights(
-                granted.owner() ? Grants.AS_SOURCE : granted.withUnrestricted(Set.of()), access, Optional.of(taken));
+                granted.owner() ? Grants.AS_SOURCE : granted.withUnrestricted(Set.of()),
+                access,
+                Optional.of(taken.heldBy(Optional.of(client.user()).filter(_ -> !granted.owner()))));
     }
 }

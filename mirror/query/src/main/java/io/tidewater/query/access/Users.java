@@ -112,7 +112,7 @@ public final class Users {
                                 live.tables(),
                                 mirror.followsMetalog())),
                 store.bulletins()::current,
-                silence::hasLasted);
+                silence::silentSources);
     }
 
     /** What the source says of who may read what. */

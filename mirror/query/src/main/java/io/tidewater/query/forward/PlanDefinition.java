@@ -2,6 +2,7 @@ package io.tidewater.query.forward;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.google.common.collect.ImmutableSortedMap;
 import com.google.common.collect.ImmutableSortedSet;
 import com.google.common.hash.Hashing;
@@ -20,12 +21,14 @@ import io.tidewater.query.view.PortableTimes;
 import io.tidewater.scan.snapshot.Snapshot;
 import io.tidewater.table.access.Grants;
 import io.tidewater.table.access.Rights;
+import io.tidewater.table.access.RoleRights;
 import io.tidewater.table.access.Selection;
 import io.tidewater.table.access.SourceAccess;
 import io.tidewater.table.schema.SourceRole;
 import io.tidewater.table.schema.SourceZones;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 
@@ -35,6 +38,7 @@ import java.util.Set;
  *
  * @param sql with parameters in place of the literals that vary
  * @param access the {@linkplain SourceAccess#digest digest} of the record
+ * @param reach the {@linkplain RoleRights#reach reach} of the role
  * @param fingerprint of the plan, which another release, or a node that knows other views, may make otherwise
  */
 record PlanDefinition(
@@ -54,8 +58,13 @@ record PlanDefinition(
         Set<Integer> unrestricted,
         String access,
         Optional<Long> role,
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) Set<Integer> reach,
         boolean appliesPolicies,
         long fingerprint) {
+    PlanDefinition {
+        reach = ImmutableSortedSet.copyOf(Objects.requireNonNullElse(reach, Set.of()));
+    }
+
     record LiteralType(Kind kind, int precision, int scale) {}
 
     /** Sets and maps are sorted, so that all nodes write one plan alike. */
@@ -83,6 +92,7 @@ record PlanDefinition(
                 rights.grants().unrestricted(),
                 rights.access().digest(),
                 rights.role().map(acting -> acting.role().oid()),
+                rights.role().map(RoleRights::reach).orElse(Set.of()),
                 meaning.appliesPolicies(),
                 fingerprintOf(translated.plan()));
     }
@@ -96,7 +106,7 @@ record PlanDefinition(
         var rights = new Rights(
                 new Grants(owner, asSource, Selection.ALL, Selection.ALL, unrestricted),
                 record,
-                role.map(oid -> record.role(oid).orElseThrow()));
+                role.map(oid -> record.role(oid).orElseThrow().reaching(reach)));
         var path = new SearchPath(searchPath, new SourceRole(actsAs, closedSchemas));
         Translator.Request blank = translations.context(
                 new Conventions(times.parsed(), literals.parsed(), unfollowed, dumps),

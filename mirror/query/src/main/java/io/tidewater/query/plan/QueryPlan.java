@@ -41,7 +41,8 @@ import org.jspecify.annotations.Nullable;
 /** A translation, with its scans tied to mirrored or system tables. All sessions share it. */
 public final class QueryPlan {
     /** Tables about nodes rather than about data, which are needed most when no read is possible. */
-    private static final Set<String> NODE_STATE = Set.of("status", "nodes", "shapes", "statements", "pg_stat_activity");
+    private static final Set<String> NODE_STATE =
+            Set.of("status", "nodes", "sources", "shapes", "statements", "pg_stat_activity");
 
     private static final Set<String> SOURCE_ROLES =
             Set.of("tidewater_memberships", "tidewater_source_pg_roles", "tidewater_source_pg_auth_members");

@@ -147,9 +147,8 @@ final class Coexistence {
             Snapshot read,
             Predicate<Rights> isSameUnder) {
         Snapshot newest = shared.mirror().latest(Database.LIVE).orElse(read);
-        var live = new Redefinitions.At(
-                newest.position().value(), shared.translations().namespace(newest, views.seen()));
-        var then = new Redefinitions.At(read.position().value(), namespace);
+        var live = new Redefinitions.At(newest, shared.translations().namespace(newest, views.seen()));
+        var then = new Redefinitions.At(read, namespace);
         List<Change> changes =
                 search.apply(new Redefinitions(rights, then, live.position() > then.position() ? live : then));
         if (changes.isEmpty()) {
@@ -175,7 +174,8 @@ final class Coexistence {
         return rights.role()
                 .flatMap(role -> sameRole(role, now, then))
                 .filter(taken -> isOwner
-                        || own.filter(it -> it.maySetRole(taken.role().oid())).isPresent());
+                        || own.filter(it -> it.maySetRole(taken.role().oid())).isPresent())
+                .map(taken -> taken.heldBy(Optional.of(user).filter(_ -> !isOwner)));
     }
 
     /** Across a restore or a dump, only its name tells a role. */

@@ -414,6 +414,9 @@ public final class QueryRunner implements AutoCloseable {
             }
             if (snapshot != null) {
                 requireStillMirrored(bound, snapshot);
+                if (!snapshot.sources().isEmpty()) {
+                    requireFresh(bound, snapshot);
+                }
             }
             Optional<RowSignal> signal = plan.translation().signal();
             if (runs && signal.isPresent()) {
@@ -595,6 +598,14 @@ public final class QueryRunner implements AutoCloseable {
             }
         }
         return held;
+    }
+
+    private static void requireFresh(BoundQuery run, Snapshot read) {
+        try {
+            run.requests().forEach(request -> read.requireFresh(request.tableId()));
+        } catch (ReadException e) {
+            throw Failures.of(e);
+        }
     }
 
     private void requireStillMirrored(BoundQuery run, Snapshot read) {

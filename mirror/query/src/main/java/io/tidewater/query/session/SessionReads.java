@@ -43,7 +43,8 @@ public final class SessionReads {
     private static final String WHEN_CUT_OFF = "tidewater.read_when_cut_off";
 
     public static final List<SettingDefinition> SETTINGS = List.of(
-            SettingDefinition.integer(MIN_POSITION, 0, 0, Long.MAX_VALUE),
+            new SettingDefinition(
+                    MIN_POSITION, "0", false, value -> MinPosition.parse(value).toString()),
             SettingDefinition.duration(MAX_STALENESS, Duration.ZERO),
             SettingDefinition.bool(WHEN_CUT_OFF, false),
             PastRules.SETTING);
@@ -68,7 +69,7 @@ public final class SessionReads {
     /** The settings that concern reads, parsed. */
     private record Wishes(
             SessionSettings.State state,
-            long minPosition,
+            MinPosition minPosition,
             Duration maxStaleness,
             boolean whenCutOff,
             Optional<AsOf> asOf) {}
@@ -337,7 +338,7 @@ public final class SessionReads {
     private ReadOptions options() {
         Wishes now = wishes();
         return new ReadOptions(
-                new Position(Math.max(mark, now.minPosition)),
+                new Position(Math.max(mark, now.minPosition.source().isEmpty() ? now.minPosition.position() : 0)),
                 now.maxStaleness.isZero() ? null : now.maxStaleness,
                 now.whenCutOff,
                 this::checkWanted,
@@ -350,7 +351,7 @@ public final class SessionReads {
         if (wishes == null || wishes.state != settings.state()) {
             wishes = new Wishes(
                     settings.state(),
-                    settings.getLong(MIN_POSITION),
+                    MinPosition.parse(settings.get(MIN_POSITION)),
                     settings.getDuration(MAX_STALENESS),
                     settings.getBoolean(WHEN_CUT_OFF),
                     PastRules.parse(settings.get(PastRules.AS_OF), settings.zone()));
@@ -359,11 +360,13 @@ public final class SessionReads {
     }
 
     private Optional<ReadOptions.OwnWrite> ownWrite() {
-        long position = wishes().minPosition;
-        if (ownWrite.map(ReadOptions.OwnWrite::position).orElse(0L) != position) {
-            ownWrite = position == 0
+        MinPosition wanted = wishes().minPosition;
+        if (!ownWrite.map(write -> new MinPosition(write.source(), write.position()))
+                .orElse(MinPosition.NONE)
+                .equals(wanted)) {
+            ownWrite = wanted.equals(MinPosition.NONE)
                     ? Optional.empty()
-                    : Optional.of(new ReadOptions.OwnWrite(position, environment.nanoTime()));
+                    : Optional.of(new ReadOptions.OwnWrite(wanted.position(), environment.nanoTime(), wanted.source()));
         }
         return ownWrite;
     }

@@ -148,6 +148,13 @@ final class StatementScope implements RunScope {
         switch (table.name()) {
             case "status" -> StatusRows.status(shared.status().get(), rights.grants(), rows);
             case "nodes" -> StatusRows.nodes(shared.status().get(), rights.grants(), rows);
+            case "sources" ->
+                StatusRows.sources(
+                        snapshot(),
+                        shared.status().get(),
+                        shared.context().environment().now(),
+                        rights.grants(),
+                        rows);
             case "shapes" -> shared.maintained().list(client, rows);
             case "indexes" -> StatusRows.indexes(snapshot(), rights, rows);
             case "views" -> StatusRows.views(namespace, rights, rows);
@@ -210,7 +217,7 @@ final class StatementScope implements RunScope {
             case "tidewater_position" -> snapshot().position().value();
             case "tidewater_commit_time" -> snapshot().commitTime().orElse(null);
             case "#replayed_bytes" ->
-                snapshot().position().value()
+                snapshot().positionIn(0)
                         - SkippedPositions.of(snapshot().database()).shift();
             case "version" -> "PostgreSQL " + settings.get("server_version");
             case "current_database", "current_catalog" -> client.database();

@@ -153,8 +153,9 @@ public final class SessionConventions {
         if (!rights.access().exists()) {
             return SourceRole.stored(followed, role);
         }
-        Optional<RoleRights> acting =
-                rights.grants().owner() ? rights.access().role(role).map(RoleRights::startsAs) : rights.role();
+        Optional<RoleRights> acting = rights.grants().owner()
+                ? rights.access().role(role).map(RoleRights::startsAs).map(it -> it.heldBy(Optional.empty()))
+                : rights.role();
         return acting.map(RoleRights::searcher).orElseGet(() -> new SourceRole(role, Set.of()));
     }
 }

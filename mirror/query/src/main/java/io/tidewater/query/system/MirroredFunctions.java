@@ -20,6 +20,7 @@ import io.tidewater.table.schema.SourceRole;
 import io.tidewater.table.schema.SourceServer;
 import io.tidewater.table.schema.SourceView;
 import io.tidewater.table.schema.TableSchema;
+import io.tidewater.table.source.SourceScope;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -40,8 +41,9 @@ final class MirroredFunctions {
      *
      * @param appliesPolicies the setting {@code row_security}
      * @param decidesAccess within a policy or a {@code SECURITY DEFINER} function, where the newest definitions hold
+     * @param confinedTo within a function, the number of its source
      */
-    record Place(SearchPath path, boolean appliesPolicies, boolean decidesAccess) {}
+    record Place(SearchPath path, boolean appliesPolicies, boolean decidesAccess, int confinedTo) {}
 
     MirroredFunctions(List<TableSchema> tables, Attributes database, MirroredViews views) {
         this.database = database;
@@ -91,7 +93,7 @@ final class MirroredFunctions {
 
             @Override
             public Catalog ofPolicies() {
-                return at.apply(new Place(path, place.appliesPolicies(), true));
+                return at.apply(new Place(path, place.appliesPolicies(), true, place.confinedTo()));
             }
 
             @Override
@@ -152,7 +154,8 @@ final class MirroredFunctions {
                                 ? new SearchPath(path.named(), role)
                                 : SearchPath.parse(ownPath, role, SourceIdentifiers.rulesOf(SourceServer.of(database))),
                         rowSecurity == null ? place.appliesPolicies() : SettingValues.parseBoolean(rowSecurity),
-                        place.decidesAccess() || lendsRights(function)));
+                        place.decidesAccess() || lendsRights(function),
+                        SourceScope.ofOid(function.oid())));
             }
         };
     }

@@ -3,6 +3,7 @@ package io.tidewater.query.system;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Maps;
+import io.tidewater.base.Position;
 import io.tidewater.dialect.AccessBasis;
 import io.tidewater.dialect.AccessBasis.Read;
 import io.tidewater.dialect.Actor;
@@ -11,17 +12,20 @@ import io.tidewater.dialect.ScanPlan;
 import io.tidewater.dialect.Translation;
 import io.tidewater.dialect.type.SqlType;
 import io.tidewater.pgsql.type.UserType;
+import io.tidewater.scan.snapshot.Snapshot;
 import io.tidewater.table.access.ObjectOutline;
 import io.tidewater.table.access.RelationAccess;
 import io.tidewater.table.access.Rights;
 import io.tidewater.table.access.SourceAccess;
 import io.tidewater.table.access.SourceAccess.Kind;
+import io.tidewater.table.metalog.Watermark;
 import io.tidewater.table.schema.Column;
 import io.tidewater.table.schema.GeneratedColumn;
 import io.tidewater.table.schema.SourceFunction;
 import io.tidewater.table.schema.SourceType;
 import io.tidewater.table.schema.SourceView;
 import io.tidewater.table.schema.TableSchema;
+import io.tidewater.table.source.SourceMark;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -39,7 +43,15 @@ import java.util.stream.Stream;
  */
 public final class Redefinitions {
     /** The definitions at a position. */
-    public record At(long position, RelationNamespace namespace) {}
+    public record At(long position, List<SourceMark> sources, RelationNamespace namespace) {
+        public At(Snapshot snapshot, RelationNamespace namespace) {
+            this(snapshot.position().value(), snapshot.sources(), namespace);
+        }
+
+        private boolean has(ObjectOutline outline) {
+            return outline.since() <= new Watermark(new Position(position), 0, 0, sources).positionIn(outline.source());
+        }
+    }
 
     /**
      * @param what as errors call it
@@ -453,15 +465,11 @@ public final class Redefinitions {
 
     /** Of an object that the position has too. */
     private Standing standing(Optional<ObjectOutline> now, BooleanSupplier isAsInLive) {
-        return now.filter(outline -> outline.since() <= then.position).isPresent()
-                ? Standing.SAME
-                : byLive(now, isAsInLive);
+        return now.filter(then::has).isPresent() ? Standing.SAME : byLive(now, isAsInLive);
     }
 
     private Standing byLive(Optional<ObjectOutline> now, BooleanSupplier isAsInLive) {
-        return record.hasOutlines()
-                        && now.filter(outline -> outline.since() <= live.position)
-                                .isEmpty()
+        return record.hasOutlines() && now.filter(live::has).isEmpty()
                 ? Standing.AHEAD
                 : Standing.of(isAsInLive.getAsBoolean());
     }

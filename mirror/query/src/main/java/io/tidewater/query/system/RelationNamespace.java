@@ -73,6 +73,7 @@ public final class RelationNamespace {
     private final MirroredFunctions functions;
     private final SourceNames sourceNames;
     private final AwaitedNames awaited;
+    private final SchemaOwners schemaOwners;
     private final Map<String, List<SourceRoutine>> routines;
     private final Collations collations;
     private final SourceServer server;
@@ -88,7 +89,11 @@ public final class RelationNamespace {
 
     private record Viewer(Rights rights, SearchPath path, boolean dumps, List<TemporaryRelation> temporaries) {}
 
-    /** The namespace as one session sees it. */
+    /**
+     * The namespace as one session sees it.
+     *
+     * @param confinedTo within a function of a further source, which may read nothing else, its number. Otherwise 0.
+     */
     private record View(
             RelationNamespace namespace,
             String database,
@@ -96,7 +101,8 @@ public final class RelationNamespace {
             Rights rights,
             boolean appliesPolicies,
             boolean decidesAccess,
-            boolean checksGrants)
+            boolean checksGrants,
+            int confinedTo)
             implements Catalog {
         @Override
         public Optional<String> sourceDatabase() {
@@ -134,12 +140,12 @@ public final class RelationNamespace {
             StoredView stored = namespace.own.find(QualifiedName.of(view)).orElseThrow();
             var ownPath = new SearchPath(stored.query().searchPath(), SearchPath.EMPTY.role());
             if (view.invoker()) {
-                return new View(namespace, database, ownPath, rights, appliesPolicies, false, checksGrants);
+                return new View(namespace, database, ownPath, rights, appliesPolicies, false, checksGrants, 0);
             }
             Rights lent = rights.grants().unrestricted().contains(stored.id())
                     ? new Rights(Grants.OWNER, rights.access(), Optional.empty())
                     : rights.withoutGrants();
-            return new View(namespace, database, ownPath, lent, appliesPolicies, false, true);
+            return new View(namespace, database, ownPath, lent, appliesPolicies, false, true, 0);
         }
 
         @Override
@@ -232,6 +238,11 @@ public final class RelationNamespace {
         }
 
         private void requireOneMeaning(@Nullable String schema, String name) {
+            if (!namespace.schemaOwners.isEmpty()) {
+                Optional.ofNullable(schema)
+                        .or(() -> namespace.schemaOf(name, path))
+                        .ifPresent(found -> namespace.schemaOwners.require(found, name, confinedTo));
+            }
             namespace.own.requireOneMeaning(
                     name,
                     schema != null
@@ -314,7 +325,7 @@ public final class RelationNamespace {
         @Override
         public Optional<FunctionCatalog> sourceFunctions() {
             return Optional.of(namespace.functions.seenFrom(
-                    new MirroredFunctions.Place(path, appliesPolicies, decidesAccess),
+                    new MirroredFunctions.Place(path, appliesPolicies, decidesAccess, confinedTo),
                     rights,
                     inner -> new View(
                             namespace,
@@ -323,7 +334,8 @@ public final class RelationNamespace {
                             rights,
                             inner.appliesPolicies(),
                             inner.decidesAccess(),
-                            checksGrants),
+                            checksGrants,
+                            inner.confinedTo()),
                     () -> namespace.catalog(database, SearchPath.EMPTY)));
         }
 
@@ -390,6 +402,7 @@ public final class RelationNamespace {
         partitions = Suppliers.memoize(() -> MirroredPartition.byName(tables, database));
         sourceNames = SourceNames.of(database);
         awaited = AwaitedNames.of(database);
+        schemaOwners = new SchemaOwners(tables, views.all(), database);
         routines = SourceRoutine.byName(database);
         server = SourceServer.of(database);
         collations = CollationAttributes.of(database);
@@ -468,12 +481,12 @@ public final class RelationNamespace {
      * @param appliesPolicies the setting {@code row_security}
      */
     public Catalog catalog(String databaseName, SearchPath path, Rights rights, boolean appliesPolicies) {
-        return new View(this, databaseName, path, rights.withoutGrants(), appliesPolicies, false, false);
+        return new View(this, databaseName, path, rights.withoutGrants(), appliesPolicies, false, false, 0);
     }
 
     /** One that checks the {@link #rule} of each relation before anything is learned of that. */
     public Catalog guardedCatalog(String databaseName, SearchPath path, Rights rights, boolean appliesPolicies) {
-        return new View(this, databaseName, path, rights, appliesPolicies, false, true);
+        return new View(this, databaseName, path, rights, appliesPolicies, false, true, 0);
     }
 
     /** Gives the error for rights that do not cover the table, feed or view of this name. */

@@ -11,6 +11,7 @@ import io.tidewater.table.access.Rights;
 import io.tidewater.table.access.RoleRights;
 import io.tidewater.table.access.SourceAccess;
 import io.tidewater.table.schema.SourceView;
+import io.tidewater.table.source.SourceScope;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -60,6 +61,9 @@ record SourceGuard(RelationNamespace namespace, Rights rights) {
             return;
         }
         SourceAccess.Function known = function.orElseThrow(() -> Denials.unknown("who may call function " + name));
+        if (!rights.grants().owner() && rights.access().hasLapsed(oid) && SourceScope.ofOid(oid) != 0) {
+            throw Denials.lapsed();
+        }
         if (!isAmong(known.callers(), caller)) {
             throw Denials.denied("function " + name);
         }
@@ -88,11 +92,13 @@ record SourceGuard(RelationNamespace namespace, Rights rights) {
     private boolean mayUseSchema(long oid, Actor actor) {
         SourceAccess.Schema schema = rights.access().schemas().get(oid);
         return schema == null
-                || roleOf(actor).map(it -> it.mayUseSchema(oid)).orElseGet(() -> isAmong(schema.users(), actor));
+                || roleOf(actor, SourceScope.ofOid(oid))
+                        .map(it -> it.mayUseSchema(oid))
+                        .orElseGet(() -> isAmong(schema.users(), actor));
     }
 
     private boolean isAmong(Grantees grantees, Actor actor) {
-        return roleOf(actor)
+        return roleOf(actor, grantees.source())
                 .map(it -> it.isAmong(grantees))
                 .orElseGet(() -> grantees.oids().contains(Grantees.PUBLIC));
     }
@@ -101,8 +107,13 @@ record SourceGuard(RelationNamespace namespace, Rights rights) {
         return rights.grants().owner() && actor.equals(Actor.SESSION);
     }
 
-    private Optional<RoleRights> roleOf(Actor actor) {
-        return actor instanceof Actor.Role other ? rights.access().role(other.oid()) : rights.role();
+    /** A user with grants here has no role at a source that its own does not reach. One that is as at the source has no rights there. */
+    private Optional<RoleRights> roleOf(Actor actor, int source) {
+        return actor instanceof Actor.Role other
+                ? rights.access().role(other.oid())
+                : rights.role()
+                        .filter(own ->
+                                rights.grants().asSource() || own.at(source).isPresent());
     }
 
     /** A user without a role may use the schemas that everybody may. */
@@ -145,7 +156,12 @@ record SourceGuard(RelationNamespace namespace, Rights rights) {
                         .flatMap(reader -> reader.policies(guarded.access().orElseThrow())
                                 .map(policies -> new RowSecurity(
                                         new Actor.Role(
-                                                reader.role().oid(),
+                                                reader.at(SourceScope.ofOid(guarded.target()
+                                                                .oid()
+                                                                .orElseThrow()))
+                                                        .orElse(reader)
+                                                        .role()
+                                                        .oid(),
                                                 reader.role().name()),
                                         policies.stream()
                                                 .map(policy -> bind(policy, table, guarded))

@@ -2,6 +2,7 @@ package io.tidewater.query.system;
 
 import com.google.common.base.Ascii;
 import io.tidewater.base.ClusterStatus;
+import io.tidewater.base.SourceStatus;
 import io.tidewater.base.Work;
 import io.tidewater.dialect.Translator;
 import io.tidewater.pgsql.PgException;
@@ -11,10 +12,15 @@ import io.tidewater.scan.snapshot.Snapshot;
 import io.tidewater.table.access.Grants;
 import io.tidewater.table.access.Rights;
 import io.tidewater.table.schema.Column;
+import io.tidewater.table.schema.SkippedPositions;
 import io.tidewater.table.schema.SourceView;
 import io.tidewater.table.schema.TableSchema;
+import io.tidewater.table.source.SourceMark;
+import io.tidewater.table.source.SourceScope;
 import io.tidewater.table.state.TableIndex;
 import io.tidewater.table.state.TableState;
+import java.time.Duration;
+import java.time.Instant;
 import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Optional;
@@ -52,6 +58,46 @@ public final class StatusRows {
                     .with("pid", node.pid())
                     .with("problems", shown(node.problems(), grants));
         }
+    }
+
+    /** Positions and lags are those of the read, so they are right while capture is down. */
+    public static void sources(Snapshot snapshot, ClusterStatus status, Instant now, Grants grants, SystemRows out) {
+        if (snapshot.sources().isEmpty()) {
+            Double lag = status.lagSeconds();
+            source(snapshot, SourceScope.FIRST, out)
+                    .with("state", lag == null ? "copying" : SourceStatus.stateAt(lag))
+                    .with("lag_seconds", lag)
+                    .with("backlog_bytes", status.sourceBacklogBytes())
+                    .with("problems", shown(status.problems(), grants));
+        }
+        for (SourceMark mark : snapshot.sources()) {
+            Optional<SourceStatus> reported = status.sources().stream()
+                    .filter(it -> it.name().equals(mark.source().name()))
+                    .findAny();
+            double lag = Math.max(0, Duration.between(mark.freshAsOf(), now).toMillis() / 1e3);
+            boolean isCopying = mark.position() == 0
+                    || reported.filter(it -> it.state().equals("copying")).isPresent();
+            source(snapshot, mark.source(), out)
+                    .with("state", isCopying ? "copying" : SourceStatus.stateAt(lag))
+                    .with("lag_seconds", mark.freshAsOfMicros() == 0 ? null : lag)
+                    .with(
+                            "backlog_bytes",
+                            reported.map(SourceStatus::backlogBytes).orElse(null))
+                    .with("problems", shown(reported.map(SourceStatus::problems).orElse(List.of()), grants));
+        }
+    }
+
+    private static SystemRows source(Snapshot snapshot, SourceScope source, SystemRows out) {
+        long position = snapshot.positionIn(source.number());
+        long address = Math.max(
+                0,
+                position
+                        - SkippedPositions.ofSource(snapshot.database(), source.number())
+                                .shift());
+        return out.add()
+                .with("name", source.name())
+                .with("position", position)
+                .with("log_address", "%X/%X".formatted(address >>> 32, address & 0xFFFFFFFFL));
     }
 
     /** A problem may name any table, and quote its values. */

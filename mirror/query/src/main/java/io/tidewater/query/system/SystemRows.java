@@ -192,6 +192,8 @@ public final class SystemRows {
             case BOOL -> Boolean.parseBoolean(value.toString()) ? 1 : 0;
             case FLOAT4, FLOAT8 -> Double.doubleToRawLongBits(Double.parseDouble(value.toString()));
             case TIMESTAMPTZ -> ChronoUnit.MICROS.between(Instant.EPOCH, (Instant) value);
+            // A further source's oids have more bits.
+            case OID -> value instanceof Long wide ? wide & 0xFFFFFFFFL : Long.parseLong(value.toString());
             default -> value instanceof Number number ? number.longValue() : Long.parseLong(value.toString());
         };
     }

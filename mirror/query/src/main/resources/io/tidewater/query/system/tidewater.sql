@@ -42,6 +42,16 @@ CREATE TABLE tidewater.nodes (
   problems text[]
 );
 
+CREATE TABLE tidewater.sources (
+  name text,
+  state text,
+  position int8,
+  log_address text,
+  lag_seconds float8,
+  backlog_bytes int8,
+  problems text[]
+);
+
 CREATE TABLE tidewater.views (schema text, name text, id int4, restriction text, problem text);
 
 CREATE TABLE pg_catalog.tidewater_view_ids (id int4, schema text, name text);

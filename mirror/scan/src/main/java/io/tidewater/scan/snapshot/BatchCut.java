@@ -34,7 +34,8 @@ record BatchCut(Commit last, Commit next) {
         for (BatchCut ofStep : storage.environment().inParallel(steps, step -> whole.narrowed(asOf, step, storage))) {
             cut = cut.narrowed(asOf, ofStep.last).narrowed(asOf, ofStep.next);
         }
-        return cut.watermark(asOf, batch);
+        Watermark end = cut.watermark(asOf, batch);
+        return new Watermark(end.position(), end.commitTimeMicros(), 0, before.sources());
     }
 
     private static Commit commitAt(Watermark end) {

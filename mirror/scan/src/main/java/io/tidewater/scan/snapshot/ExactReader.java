@@ -16,9 +16,13 @@ import io.tidewater.table.filter.Filter;
 import io.tidewater.table.metalog.Metalog;
 import io.tidewater.table.metalog.SchemaChange;
 import io.tidewater.table.metalog.Watermark;
+import io.tidewater.table.schema.Attributes;
 import io.tidewater.table.schema.Column;
 import io.tidewater.table.schema.MaterializedViews;
 import io.tidewater.table.schema.TableSchema;
+import io.tidewater.table.source.SourceMark;
+import io.tidewater.table.source.SourceScope;
+import io.tidewater.table.source.Stretch;
 import io.tidewater.table.state.DeleteVectors;
 import io.tidewater.table.state.LostTables;
 import io.tidewater.table.state.Span;
@@ -44,10 +48,22 @@ public final class ExactReader {
     private final Storage storage;
     private final DeleteVectors vectors;
     private final int readers;
+    private final Optional<SourceScope> source;
     private History history;
 
     /** @param cacheBytes it uses a little over twice this much memory, and no disk */
     public ExactReader(Environment environment, ObjectStore store, UUID mirror, long cacheBytes) {
+        this(environment, store, mirror, cacheBytes, Optional.empty());
+    }
+
+    /** One that is asked for a source's own positions, and shows that source's tables alone, under the names that they have there. */
+    public ExactReader(Environment environment, ObjectStore store, UUID mirror, long cacheBytes, SourceScope source) {
+        this(environment, store, mirror, cacheBytes, Optional.of(source));
+    }
+
+    private ExactReader(
+            Environment environment, ObjectStore store, UUID mirror, long cacheBytes, Optional<SourceScope> source) {
+        this.source = source;
         this.environment = environment;
         // They wait for the store far more than they compute.
         readers = Math.max(Runtime.getRuntime().availableProcessors(), (int) (cacheBytes / BYTES_PER_READER));
@@ -76,21 +92,43 @@ public final class ExactReader {
         return at(position, timeout, Schemas::withUnverified);
     }
 
-    private Optional<Snapshot> at(Position position, Duration timeout, UnaryOperator<Schemas> view) {
-        Position oldest = history.version().compacted().position();
-        if (position.isBefore(oldest)) {
+    private Position asAsked(Watermark end) {
+        return source.map(it -> new Position(end.positionIn(it.number()))).orElse(end.position());
+    }
+
+    /** The mirror's position for one that it has reached. */
+    private Position locate(Position asked) {
+        Watermark before = history.version().compacted().head();
+        if (source.isEmpty() || asAsked(before).equals(asked)) {
+            return source.isEmpty() ? asked : before.position();
+        }
+        for (History.Batch next : history.batches().values()) {
+            if (asAsked(next.span().end().head()).isAtOrAfter(asked)) {
+                return next.stretches().isEmpty()
+                        ? asked
+                        : Stretch.locate(source.get().number(), asked.value(), before.position(), next.stretches());
+            }
+            before = next.span().end().head();
+        }
+        throw new IllegalStateException("No batch reaches position " + asked);
+    }
+
+    private Optional<Snapshot> at(Position asked, Duration timeout, UnaryOperator<Schemas> view) {
+        Position oldest = asAsked(history.version().compacted().head());
+        if (asked.isBefore(oldest)) {
             throw new IllegalArgumentException("Position %d cannot be read: the changes up to %d are compacted"
-                    .formatted(position.value(), oldest.value()));
+                    .formatted(asked.value(), oldest.value()));
         }
         long start = environment.nanoTime();
         for (history = history.readOn(metalog, Long.MAX_VALUE);
-                history.end(history.headBatch()).position().isBefore(position);
+                asAsked(history.end(history.headBatch())).isBefore(asked);
                 history = history.readOn(metalog, Long.MAX_VALUE)) {
             if (environment.nanoTime() - start > timeout.toNanos()) {
                 return Optional.empty();
             }
             environment.sleep(POLL);
         }
+        Position position = locate(asked);
         long batch = history.version().compacted().batch().value();
         Schemas schemas = history.compactedSchemas();
         for (History.Batch next : history.batches().values()) {
@@ -106,8 +144,17 @@ public final class ExactReader {
             schemas = schemas.after(changes);
         }
         Watermark end = history.end(batch);
-        var watermark = new Watermark(position, end.commitTimeMicros(), 0);
+        List<SourceMark> marks = source.filter(_ -> !end.sources().isEmpty())
+                .map(it -> List.of(new SourceMark(it, asked.value(), 0, 0)))
+                .orElse(end.sources());
+        var watermark = new Watermark(position, end.commitTimeMicros(), 0, marks);
+        schemas = source.isPresent() && !marks.isEmpty() ? schemas.of(source.get()) : schemas;
         return Optional.of(history.snapshot(new TableCaches(storage, vectors), batch, watermark, view.apply(schemas)));
+    }
+
+    /** As of the last batch that it has read. */
+    public Attributes newestDatabase() {
+        return history.newestDatabase();
     }
 
     /** It outlasts this reader. */

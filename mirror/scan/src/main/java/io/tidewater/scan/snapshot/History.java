@@ -16,6 +16,7 @@ import io.tidewater.table.metalog.Watermark;
 import io.tidewater.table.schema.Attributes;
 import io.tidewater.table.schema.LostLog;
 import io.tidewater.table.schema.Superseded;
+import io.tidewater.table.source.Stretch;
 import io.tidewater.table.state.MirrorState;
 import io.tidewater.table.state.Progress;
 import io.tidewater.table.state.Span;
@@ -47,7 +48,7 @@ public record History(
     private static final int BYTES_PER_BATCH = 512;
 
     /** @param heapFrom and {@code heapTo} are a running total of the batches' memory, before and after this one */
-    public record Batch(Span span, Schemas schemas, long heapFrom, long heapTo) {}
+    public record Batch(Span span, List<Stretch> stretches, Schemas schemas, long heapFrom, long heapTo) {}
 
     /** Reads the metalog from the version to its head, or until it holds {@code maxBytes}. Throws {@link BelowFloorException} if the version is too old. */
     public static History load(MirrorState version, Chain metalog, long maxBytes) {
@@ -128,6 +129,7 @@ public record History(
         long heap = batches.isEmpty() ? 0 : batches.lastEntry().getValue().heapTo;
         var batch = new Batch(
                 Span.of(entry, decoded),
+                decoded.further().stretches(),
                 schemas(headBatch()).after(decoded.schemaChanges()),
                 heap,
                 heap + BYTES_PER_BATCH + (long) DECODED_SIZE * entry.payload().length);

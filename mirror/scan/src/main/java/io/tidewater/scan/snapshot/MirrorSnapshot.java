@@ -32,6 +32,7 @@ import io.tidewater.table.schema.MissedChanges;
 import io.tidewater.table.schema.Refill;
 import io.tidewater.table.schema.TableSchema;
 import io.tidewater.table.schema.Value;
+import io.tidewater.table.source.SourceMark;
 import io.tidewater.table.state.Descent;
 import io.tidewater.table.state.Extent;
 import io.tidewater.table.state.Feed;
@@ -106,9 +107,18 @@ public final class MirrorSnapshot implements Snapshot, TablesAtBatch {
         return version;
     }
 
-    /** It holds every commit that the source acknowledged before this time. */
+    @Override
+    public List<SourceMark> sources() {
+        return watermark.sources();
+    }
+
+    /** It holds every commit that a source acknowledged before this time, apart from sources that have published nothing. */
     public Instant freshAsOf() {
-        return Instant.EPOCH.plus(watermark.freshAsOfMicros(), ChronoUnit.MICROS);
+        return sources().stream()
+                .filter(mark -> mark.freshAsOfMicros() > 0)
+                .map(SourceMark::freshAsOf)
+                .min(Instant::compareTo)
+                .orElse(Instant.EPOCH.plus(watermark.freshAsOfMicros(), ChronoUnit.MICROS));
     }
 
     @Override

@@ -10,6 +10,9 @@ import io.tidewater.table.schema.Column;
 import io.tidewater.table.schema.MaterializedViews;
 import io.tidewater.table.schema.Refill;
 import io.tidewater.table.schema.TableSchema;
+import io.tidewater.table.source.SourceAttributes;
+import io.tidewater.table.source.SourceScope;
+import io.tidewater.table.source.TableRenaming;
 import io.tidewater.table.state.MirrorState;
 import io.tidewater.table.state.TableState;
 import java.util.List;
@@ -65,6 +68,15 @@ public record Schemas(
             }
         }
         return new Schemas(tables, nowCopying, nowDatabase);
+    }
+
+    /** Those of one source, as it has described them. */
+    Schemas of(SourceScope source) {
+        var renaming = new TableRenaming(source);
+        return new Schemas(
+                new TreeMap<>(Maps.transformValues(Maps.filterKeys(byId, source::hasId), renaming::atSource)),
+                copying,
+                SourceAttributes.asPublishedBy(source.number(), database));
     }
 
     /** As if no table or column were being copied. */

@@ -6,8 +6,10 @@ import io.tidewater.scan.ReadException;
 import io.tidewater.scan.Scan;
 import io.tidewater.scan.ScanRequest;
 import io.tidewater.scan.split.Split;
+import io.tidewater.table.metalog.Watermark;
 import io.tidewater.table.schema.Attributes;
 import io.tidewater.table.schema.TableSchema;
+import io.tidewater.table.source.SourceMark;
 import io.tidewater.table.state.TableState;
 import java.time.Instant;
 import java.util.List;
@@ -30,6 +32,24 @@ public interface Snapshot {
 
     /** What holds for the whole source database at this position. */
     Attributes database();
+
+    /** How far each source has come. Empty while the mirror's positions are those of its one source. */
+    default List<SourceMark> sources() {
+        return List.of();
+    }
+
+    /** A source's own position. Within a batch it may be that at the batch's start. */
+    default long positionIn(int source) {
+        return new Watermark(position(), 0, 0, sources()).positionIn(source);
+    }
+
+    /** The own position of the first source that it shows. */
+    default long sourcePosition() {
+        return sources().isEmpty() ? position().value() : sources().getFirst().position();
+    }
+
+    /** Throws if the read may not use this table, since its source is older than the session allows. */
+    default void requireFresh(int tableId) {}
 
     TableSummary summary(int tableId);
 

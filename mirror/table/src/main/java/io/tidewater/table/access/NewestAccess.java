@@ -8,9 +8,10 @@ import io.tidewater.table.access.AccessBulletins.Bulletin;
 import io.tidewater.table.schema.Attributes;
 import io.tidewater.table.schema.ChoiceMarks;
 import io.tidewater.table.schema.TableSchema;
+import io.tidewater.table.source.SourceAttributes;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.BooleanSupplier;
+import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -27,7 +28,7 @@ public final class NewestAccess {
 
     private final Supplier<Optional<Live>> live;
     private final Supplier<Optional<Bulletin>> bulletin;
-    private final BooleanSupplier hasLapsed;
+    private final Supplier<Set<Integer>> lapsed;
 
     /** Snapshots share one set of attributes for as long as it holds, so identity will do. */
     private final LoadingCache<Attributes, SourceAccess> records =
@@ -43,11 +44,11 @@ public final class NewestAccess {
 
     /**
      * @param live the newest state of {@code live} that the node has confirmed; empty while it starts
-     * @param hasLapsed see {@link SourceAccess#hasLapsed}
+     * @param lapsed the numbers of the sources for which the record {@linkplain SourceAccess#hasLapsed has lapsed}
      */
     public NewestAccess(
-            Supplier<Optional<Live>> live, Supplier<Optional<Bulletin>> bulletin, BooleanSupplier hasLapsed) {
-        this.hasLapsed = hasLapsed;
+            Supplier<Optional<Live>> live, Supplier<Optional<Bulletin>> bulletin, Supplier<Set<Integer>> lapsed) {
+        this.lapsed = lapsed;
         this.bulletin = bulletin;
         this.live = live;
     }
@@ -60,7 +61,7 @@ public final class NewestAccess {
                 .orElse(read);
         SourceAccess access = record(newest.database());
         return known.filter(it -> it.isFollowed() || !access.exists())
-                .map(_ -> access.exists() && hasLapsed.getAsBoolean() ? access.lapsed() : access)
+                .map(_ -> access.exists() ? access.lapsed(lapsed.get()) : access)
                 .map(record -> record.about(read.database()));
     }
 
@@ -96,7 +97,8 @@ public final class NewestAccess {
                     database,
                     posted,
                     posted != null && posted.supersedes(database)
-                            ? parse(database.withTopic(SourceAccess.TOPIC, posted.entries()))
+                            ? parse(SourceAttributes.withOthers(
+                                    database.withTopic(SourceAccess.TOPIC, posted.entries()), database))
                             : records.getUnchecked(database));
             amended = known;
         }

@@ -1,5 +1,6 @@
 package io.tidewater.table.access;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.google.common.hash.Hashing;
 import io.tidewater.table.schema.SourceFunction;
 import java.util.List;
@@ -12,8 +13,23 @@ import java.util.List;
  * @param parts stand for its definition. It may gain more and still mean the same, as an enum gains labels.
  * @param stamp that of the {@link SourceFunction} which has this definition, or 0
  * @param since a position from which on it has had this definition. It may have had it a little longer.
+ * @param source the number of the source whose name and position those are
  */
-public record ObjectOutline(long name, List<Integer> columns, List<Long> parts, long stamp, long since) {
+public record ObjectOutline(
+        long name,
+        List<Integer> columns,
+        List<Long> parts,
+        long stamp,
+        long since,
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) int source) {
+    public ObjectOutline(long name, List<Integer> columns, List<Long> parts, long stamp, long since) {
+        this(name, columns, parts, stamp, since, 0);
+    }
+
+    public ObjectOutline in(int furtherSource) {
+        return new ObjectOutline(name, columns, parts, stamp, since, furtherSource);
+    }
+
     public static long nameOf(String schema, String name) {
         return Hashing.farmHashFingerprint64()
                 .hashUnencodedChars(schema + '\0' + name)

@@ -6,6 +6,7 @@ import io.tidewater.table.schema.Column;
 import io.tidewater.table.schema.ExcludedColumn;
 import io.tidewater.table.schema.SourceView;
 import io.tidewater.table.schema.TableSchema;
+import io.tidewater.table.source.SourceScope;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -62,7 +63,8 @@ public final class PresentTables {
             return Optional.empty();
         }
         // Another history may have given its oid and its columns' numbers to others.
-        boolean byNumbers = SourceAccess.identityIn(then).equals(SourceAccess.identityIn(database));
+        int source = SourceScope.ofId(table.id());
+        boolean byNumbers = SourceAccess.identityIn(then, source).equals(SourceAccess.identityIn(database, source));
         TableSchema now = same != null || byNumbers ? same : byName.get(List.of(table.namespace(), table.name()));
         if (now == null) {
             return Optional.of(nameOf(table))

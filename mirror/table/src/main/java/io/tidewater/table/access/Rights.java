@@ -73,7 +73,9 @@ public record Rights(Grants grants, SourceAccess access, Optional<RoleRights> ro
                 access,
                 grants.owner()
                         ? Optional.empty()
-                        : access.role(user).filter(own -> !own.role().isLockedOut()));
+                        : access.role(user)
+                                .filter(own -> !own.role().isLockedOut())
+                                .map(own -> own.heldBy(Optional.of(user))));
     }
 
     /** The same for all users who differ only in their grants here, since those change no plan. */
@@ -120,7 +122,7 @@ public record Rights(Grants grants, SourceAccess access, Optional<RoleRights> ro
             return access.exists() || goesBySource(target) ? Optional.of(new Denial.Unknown()) : Optional.empty();
         } else if (!goesBySource(target)) {
             return Optional.empty();
-        } else if (access.hasLapsed()) {
+        } else if (access.hasLapsed(relation.get().schema())) {
             return Optional.of(new Denial.Lapsed());
         }
         return role.isEmpty()

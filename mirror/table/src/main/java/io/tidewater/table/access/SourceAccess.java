@@ -10,13 +10,16 @@ import com.google.common.collect.Maps;
 import com.google.common.hash.Hashing;
 import io.tidewater.base.Json;
 import io.tidewater.table.schema.Attributes;
+import io.tidewater.table.source.SourceScope;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /**
  * Who may read what at the source, as of one look at its catalog. It is one topic of the database's attributes, with an
@@ -27,7 +30,7 @@ public final class SourceAccess {
     public static final String TOPIC = "access";
 
     /** That of a source without roles, or of one that capture has not looked at yet. */
-    public static final SourceAccess NONE = new SourceAccess(Attributes.NONE, Definitions.NONE, false);
+    public static final SourceAccess NONE = new SourceAccess(Attributes.NONE, Definitions.NONE, Set.of());
 
     /** The kinds of entry. An entry's name is its kind's prefix and an oid. */
     public enum Kind {
@@ -67,6 +70,9 @@ public final class SourceAccess {
     /** The entry that names the database's history. Oids mean the same in two records only if it is the same. */
     public static final String IDENTITY = "identity";
 
+    /** The topic, within the record, of the names of further sources by their numbers. Each has its history under {@link #IDENTITY}. */
+    public static final String SOURCES = "source";
+
     /** The entry that marks a record as {@link #about} a snapshot of another history. It is never stored. */
     private static final String OTHER_HISTORY = "other_history";
 
@@ -91,34 +97,43 @@ public final class SourceAccess {
 
     public record Settings(Map<String, String> values) {}
 
+    private record RoleName(int source, String name) {}
+
     private record Outlines(Map<Long, ObjectOutline> byOid, ListMultimap<Long, Long> oidsByName) {}
 
     private final Attributes entries;
     private final Definitions definitions;
-    private final boolean hasLapsed;
-    private final Supplier<SourceAccess> lapsed;
+    private final Set<Integer> lapsedSources;
+    private final Map<Set<Integer>, SourceAccess> lapsed = new ConcurrentHashMap<>();
+    private final List<SourceScope> furtherSources;
     private final boolean knowsOids;
     private final Supplier<SourceAccess> withoutOids;
     private final Supplier<String> digest = Suppliers.memoize(
             () -> Hashing.sha256().hashBytes(Json.bytes(attributes())).toString());
     private final Supplier<Map<Long, Role>> roles;
-    private final Supplier<Map<String, Role>> rolesByName;
+    private final Supplier<List<Role>> firstRoles;
+    private final Supplier<Map<RoleName, Role>> rolesByName;
     private final Supplier<Map<Long, Schema>> schemas;
     private final Supplier<Map<Long, BuiltIn>> builtIns;
     private final Map<Long, Optional<RelationAccess>> relations = new ConcurrentHashMap<>();
     private final Map<Kind, Outlines> outlines = new ConcurrentHashMap<>();
     private final Map<Long, RoleRights> rights = new ConcurrentHashMap<>();
 
-    private SourceAccess(Attributes entries, Definitions definitions, boolean hasLapsed) {
+    private SourceAccess(Attributes entries, Definitions definitions, Set<Integer> lapsedSources) {
         this.entries = entries;
         this.definitions = definitions;
-        this.hasLapsed = hasLapsed;
+        this.lapsedSources = lapsedSources;
+        furtherSources = furtherSources(entries.topic(SOURCES));
         knowsOids = entries.get(OTHER_HISTORY).isEmpty();
-        lapsed = Suppliers.memoize(() -> new SourceAccess(entries, definitions, true));
-        withoutOids = Suppliers.memoize(
-                () -> new SourceAccess(entries.with(OTHER_HISTORY, Optional.of("true")), Definitions.NONE, hasLapsed));
+
+        withoutOids = Suppliers.memoize(() ->
+                new SourceAccess(entries.with(OTHER_HISTORY, Optional.of("true")), Definitions.NONE, lapsedSources));
         roles = Suppliers.memoize(() -> all(Kind.ROLE, Role.class));
-        rolesByName = Suppliers.memoize(() -> Maps.uniqueIndex(roles(), Role::name));
+        firstRoles = Suppliers.memoize(() -> roles.get().values().stream()
+                .filter(role -> SourceScope.ofOid(role.oid()) == 0)
+                .toList());
+        rolesByName = Suppliers.memoize(() -> Maps.uniqueIndex(
+                roles.get().values(), role -> new RoleName(SourceScope.ofOid(role.oid()), role.name())));
         schemas = Suppliers.memoize(() -> all(Kind.SCHEMA, Schema.class));
         builtIns = Suppliers.memoize(() -> all(Kind.BUILT_IN, BuiltIn.class));
     }
@@ -131,7 +146,7 @@ public final class SourceAccess {
     public SourceAccess updated(Attributes database) {
         Attributes now = database.topic(TOPIC);
         Definitions defined = now.values().isEmpty() ? Definitions.NONE : new Definitions(database);
-        return now.equals(entries) && defined.equals(definitions) ? this : new SourceAccess(now, defined, false);
+        return now.equals(entries) && defined.equals(definitions) ? this : new SourceAccess(now, defined, Set.of());
     }
 
     /** The functions and views that were published with it. Those that decide who reads what hold at every position too. */
@@ -153,19 +168,43 @@ public final class SourceAccess {
         return !entries.values().isEmpty();
     }
 
-    /** Whether capture has been silent for so long that nobody may read by it. */
+    /** Whether capture has been silent on the first source for so long that nobody may read by it. Its roles are the users'. */
     public boolean hasLapsed() {
-        return hasLapsed;
+        return lapsedSources.contains(0);
     }
 
-    SourceAccess lapsed() {
-        return lapsed.get();
+    /** The same for the source of an object, or for the first. */
+    public boolean hasLapsed(long oid) {
+        return hasLapsed() || lapsedSources.contains(SourceScope.ofOid(oid));
+    }
+
+    SourceAccess lapsed(Set<Integer> sources) {
+        return sources.isEmpty()
+                ? this
+                : lapsed.computeIfAbsent(sources, _ -> new SourceAccess(entries, definitions, sources));
+    }
+
+    public List<SourceScope> furtherSources() {
+        return furtherSources;
+    }
+
+    /** @param listed the topic {@link #SOURCES} */
+    public static List<SourceScope> furtherSources(Attributes listed) {
+        return listed.values().entrySet().stream()
+                .map(entry -> new SourceScope(Integer.parseInt(entry.getKey()), entry.getValue()))
+                .toList();
     }
 
     /** What it says of a snapshot with these attributes. Of one from before the source was restored, it knows objects only by their names. */
     public SourceAccess about(Attributes snapshot) {
         Optional<String> identity = identityIn(snapshot);
-        return identity.isEmpty() || identity.equals(entries.get(IDENTITY)) ? this : withoutOids.get();
+        boolean isSame = identity.isEmpty() || identity.equals(entries.get(IDENTITY));
+        for (SourceScope source : furtherSources) {
+            String entry = IDENTITY + "." + source.number();
+            isSame &= snapshot.get(TOPIC + "." + entry).stream()
+                    .allMatch(then -> entries.get(entry).stream().allMatch(then::equals));
+        }
+        return isSame ? this : withoutOids.get();
     }
 
     /** See {@link #IDENTITY}. */
@@ -174,7 +213,11 @@ public final class SourceAccess {
     }
 
     public static Optional<String> identityIn(Attributes database) {
-        return database.get(TOPIC + "." + IDENTITY);
+        return identityIn(database, 0);
+    }
+
+    static Optional<String> identityIn(Attributes database, int source) {
+        return database.get(TOPIC + "." + IDENTITY + (source == 0 ? "" : "." + source));
     }
 
     /** The settings that a session of the role starts with, over the server's. */
@@ -188,16 +231,23 @@ public final class SourceAccess {
         return parse(SETTINGS, Settings.class).map(Settings::values).orElse(Map.of());
     }
 
+    /** Those of the first source. */
     public Collection<Role> roles() {
-        return roles.get().values();
+        return firstRoles.get();
     }
 
     public Optional<RoleRights> role(long oid) {
         return Optional.ofNullable(roles.get().get(oid)).map(this::rightsOf);
     }
 
+    /** One of the first source. */
     public Optional<RoleRights> role(String name) {
-        return Optional.ofNullable(rolesByName.get().get(name)).map(this::rightsOf);
+        return role(0, name);
+    }
+
+    Optional<RoleRights> role(int source, String name) {
+        return Optional.ofNullable(rolesByName.get().get(new RoleName(source, name)))
+                .map(this::rightsOf);
     }
 
     /** By oid. */
@@ -260,7 +310,11 @@ public final class SourceAccess {
 
     /** The same for functions, of which several may share a name. */
     public List<Long> allNamed(Kind kind, String schema, String name) {
-        return outlines(kind).oidsByName.get(ObjectOutline.nameOf(schema, name));
+        return Stream.concat(Stream.of(SourceScope.FIRST), furtherSources.stream())
+                .flatMap(source -> source.schemaAtSource(schema).stream()
+                        .flatMap(own -> outlines(kind).oidsByName.get(ObjectOutline.nameOf(own, name)).stream())
+                        .filter(oid -> SourceScope.ofOid(oid) == source.number()))
+                .toList();
     }
 
     private Outlines outlines(Kind kind) {
@@ -284,7 +338,7 @@ public final class SourceAccess {
     }
 
     private RoleRights rightsOf(Role role) {
-        return rights.computeIfAbsent(role.oid(), _ -> new RoleRights(role, roles.get(), this));
+        return rights.computeIfAbsent(role.oid(), _ -> new RoleRights(role, roles.get(), this, Set.of()));
     }
 
     private <T> Optional<T> parse(String entry, Class<T> type) {

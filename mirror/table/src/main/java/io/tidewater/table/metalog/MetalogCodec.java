@@ -1,11 +1,15 @@
 package io.tidewater.table.metalog;
 
+import com.google.common.collect.ImmutableMap;
 import io.tidewater.base.Position;
+import io.tidewater.log.LogSlot;
 import io.tidewater.table.codec.ByteInput;
 import io.tidewater.table.codec.ByteOutput;
 import io.tidewater.table.schema.SourceCursor;
+import io.tidewater.table.source.Stretch;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Supplier;
 
@@ -31,6 +35,9 @@ final class MetalogCodec {
                     table.steps(), step -> step.writeTo(out, object -> out.writeVarLong(objects.indexOf(object))));
         });
         out.writeList(entry.voidedObjects(), out::writeString);
+        if (!entry.further().equals(FurtherSources.NONE)) {
+            write(out, entry.further());
+        }
         return out.toByteArray();
     }
 
@@ -51,7 +58,8 @@ final class MetalogCodec {
                 in.readList(() -> SchemaChange.readFrom(in)),
                 in.readList(() -> new TableSteps(in.readVarInt(), in.readList(() -> Step.readFrom(in, readObject)))),
                 in.readList(in::readString),
-                Freshness.among(objects));
+                Freshness.among(objects),
+                in.remaining() == 0 ? FurtherSources.NONE : readFurther(in));
         in.check(in.remaining() == 0, "bytes follow its end");
         in.check(
                 entry.after().isAtOrBefore(entry.through())
@@ -69,5 +77,35 @@ final class MetalogCodec {
 
     private static SourceCursor readCursor(ByteInput in) {
         return new SourceCursor(in.readString(), new Position(in.readVarLong()), in.readLong(), in.readString());
+    }
+
+    private static void write(ByteOutput out, FurtherSources further) {
+        out.writeVarLong(further.lastNumber());
+        out.writeList(further.cursors().entrySet(), cursor -> {
+            out.writeVarLong(cursor.getKey());
+            write(out, cursor.getValue());
+        });
+        out.writeList(further.freshness().entrySet(), claim -> {
+            out.writeVarLong(claim.getKey());
+            out.writeVarLong(claim.getValue().slot().value());
+            out.writeVarLong(claim.getValue().position().value());
+        });
+        out.writeList(further.stretches(), stretch -> {
+            out.writeVarLong(stretch.source());
+            out.writeVarLong(stretch.through().value());
+            out.writeVarLong(stretch.ownThrough());
+        });
+    }
+
+    private static FurtherSources readFurther(ByteInput in) {
+        int lastNumber = in.readVarInt();
+        in.check(lastNumber > 0, "bytes follow its end");
+        return new FurtherSources(
+                lastNumber,
+                ImmutableMap.copyOf(in.readList(() -> Map.entry(in.readVarInt(), readCursor(in)))),
+                ImmutableMap.copyOf(in.readList(() -> Map.entry(
+                        in.readVarInt(),
+                        new Freshness(new LogSlot(in.readVarLong()), new Position(in.readVarLong()))))),
+                in.readList(() -> new Stretch(in.readVarInt(), new Position(in.readVarLong()), in.readVarLong())));
     }
 }

@@ -2,7 +2,10 @@ package io.tidewater.table.metalog;
 
 import io.tidewater.base.Position;
 import io.tidewater.table.schema.SourceCursor;
+import io.tidewater.table.source.SourceMark;
+import io.tidewater.table.source.SourceScope;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 
 /**
@@ -14,7 +17,7 @@ import java.util.Optional;
  *
  * @param head where the batch ends
  * @param served what query nodes serve: the end of this batch or an earlier one, never moving backward
- * @param cursor where the source resumes; empty before the first commit
+ * @param cursor where the first source resumes; empty before the first commit
  * @param totalRows the rows in the segments of this entry and all before it; those of a version's batch are applied,
  *     and the rest are pending
  * @param tables in ascending order of id
@@ -30,7 +33,8 @@ public record MetalogEntry(
         List<SchemaChange> schemaChanges,
         List<TableSteps> tables,
         List<String> voidedObjects,
-        Optional<Freshness> freshness) {
+        Optional<Freshness> freshness,
+        FurtherSources further) {
 
     /** The state of a mirror that holds nothing yet. */
     public static final MetalogEntry EMPTY = new MetalogEntry(
@@ -40,6 +44,30 @@ public record MetalogEntry(
         schemaChanges = List.copyOf(schemaChanges);
         tables = List.copyOf(tables);
         voidedObjects = List.copyOf(voidedObjects);
+    }
+
+    /** Of a mirror with one source. */
+    public MetalogEntry(
+            Position after,
+            Watermark head,
+            Watermark served,
+            Optional<SourceCursor> cursor,
+            long totalRows,
+            List<SchemaChange> schemaChanges,
+            List<TableSteps> tables,
+            List<String> voidedObjects,
+            Optional<Freshness> freshness) {
+        this(
+                after,
+                head,
+                served,
+                cursor,
+                totalRows,
+                schemaChanges,
+                tables,
+                voidedObjects,
+                freshness,
+                FurtherSources.NONE);
     }
 
     /** One that says nothing of freshness. */
@@ -65,7 +93,31 @@ public record MetalogEntry(
 
     /** An entry that follows this one and changes nothing. */
     public MetalogEntry repeated() {
-        return new MetalogEntry(through(), head, served, cursor, totalRows, List.of(), List.of(), List.of());
+        return new MetalogEntry(
+                through(),
+                head,
+                served,
+                cursor,
+                totalRows,
+                List.of(),
+                List.of(),
+                List.of(),
+                Optional.empty(),
+                new FurtherSources(further.lastNumber(), further.cursors(), Map.of(), List.of()));
+    }
+
+    public Optional<SourceCursor> cursorOf(int source) {
+        return source == 0 ? cursor : Optional.ofNullable(further.cursors().get(source));
+    }
+
+    /** The source of this name, which is empty for the first. */
+    public Optional<SourceScope> source(String name) {
+        return name.isEmpty()
+                ? Optional.of(SourceScope.FIRST)
+                : head.sources().stream()
+                        .map(SourceMark::source)
+                        .filter(it -> it.name().equals(name))
+                        .findAny();
     }
 
     public long rows() {

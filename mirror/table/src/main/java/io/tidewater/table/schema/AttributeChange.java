@@ -4,6 +4,7 @@ import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import io.tidewater.table.codec.ByteInput;
 import io.tidewater.table.codec.ByteOutput;
+import io.tidewater.table.source.SourceAttributes;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -35,11 +36,14 @@ public record AttributeChange(Attributes set, Optional<List<String>> removed) {
     public Attributes applyTo(Attributes before) {
         if (removed.isEmpty()) {
             // A source replaces only what is its own.
-            return set.withTopic(ClockFall.TOPIC, before.topic(ClockFall.TOPIC))
+            return SourceAttributes.withOthers(set, before)
+                    .withTopic(ClockFall.TOPIC, before.topic(ClockFall.TOPIC))
                     .withTopic(Downtime.TOPIC, before.topic(Downtime.TOPIC));
         }
         Map<String, String> now = new TreeMap<>(before.values());
-        removed.get().forEach(now::remove);
+        removed.get().stream()
+                .flatMap(name -> SourceAttributes.meantBy(name, before))
+                .forEach(now::remove);
         now.putAll(set.values());
         return Attributes.of(now);
     }

@@ -11,6 +11,9 @@ public final class LostLog {
     /** An attribute of a table's last definition: it leaves with changes that never reach its feed, since it is held or stays at the source. */
     public static final String OF_TABLE = "loses_changes";
 
+    /** Within that topic, the marks of further sources, each under its number. */
+    public static final String FURTHER = "of";
+
     private LostLog() {}
 
     /**
@@ -27,8 +30,11 @@ public final class LostLog {
                 Long.toString(after.timeMicros())));
     }
 
-    public static Commit after(Attributes database) {
-        return new Commit(new Position(number(database, "after")), number(database, "after_time"));
+    /** A commit before the loss that lies between the two. A further source's mark has no position of the mirror. */
+    public static Commit after(Attributes earlier, Attributes later) {
+        return earlier.topic(TOPIC + "." + FURTHER).equals(later.topic(TOPIC + "." + FURTHER))
+                ? new Commit(new Position(number(later, "after")), number(later, "after_time"))
+                : Commit.NONE;
     }
 
     private static long number(Attributes database, String name) {

@@ -1,6 +1,7 @@
 package io.tidewater.table.schema;
 
 import com.google.common.base.Splitter;
+import io.tidewater.table.source.SourceAttributes;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -35,16 +36,34 @@ public record SkippedPositions(long shift, List<Skip> skips) {
         }
     }
 
+    /** Among the mirror's positions. */
     public static SkippedPositions of(Attributes database) {
+        SkippedPositions first = ofSource(database, 0);
+        return SourceAttributes.numberedAfter(database)
+                .map(last -> new SkippedPositions(
+                        first.shift,
+                        Stream.concat(
+                                        first.skips.stream().filter(skip -> skip.through <= last),
+                                        parse(SourceAttributes.skips(database).stream()))
+                                .toList()))
+                .orElse(first);
+    }
+
+    /** Among one source's own positions. */
+    public static SkippedPositions ofSource(Attributes mirror, int source) {
+        Attributes database = SourceAttributes.factsOf(mirror, source);
         return new SkippedPositions(
                 database.get(TOPIC + ".shift").map(Long::valueOf).orElse(0L),
-                Stream.concat(
+                parse(Stream.concat(
                                 database.get(TOPIC + ".skipped").stream(),
-                                database.topic(SINGLE_SKIPS).values().values().stream())
-                        .flatMap(Splitter.on(',').omitEmptyStrings()::splitToStream)
-                        .map(Splitter.on('-')::splitToList)
-                        .map(ends -> new Skip(Long.parseLong(ends.getFirst()), Long.parseLong(ends.getLast())))
+                                database.topic(SINGLE_SKIPS).values().values().stream()))
                         .toList());
+    }
+
+    private static Stream<Skip> parse(Stream<String> lists) {
+        return lists.flatMap(Splitter.on(',').omitEmptyStrings()::splitToStream)
+                .map(Splitter.on('-')::splitToList)
+                .map(ends -> new Skip(Long.parseLong(ends.getFirst()), Long.parseLong(ends.getLast())));
     }
 
     public boolean contains(long position) {

@@ -1,6 +1,7 @@
 package io.tidewater.table.schema;
 
 import io.tidewater.base.Position;
+import io.tidewater.table.source.SourceAttributes;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -15,8 +16,17 @@ public enum Superseded {
     private static final String NAME = "superseded";
     private static final String SERVED_FROM = "served_from";
 
+    /** Of the first source, except that any source may find that the bucket has gone back. */
     public static Optional<Superseded> of(Attributes database) {
-        return database.get(NAME).map(Superseded::valueOf);
+        return SourceAttributes.further(database).stream()
+                .flatMap(source -> of(database, source.number()).stream())
+                .filter(BUCKET::equals)
+                .findAny()
+                .or(() -> of(database, 0));
+    }
+
+    public static Optional<Superseded> of(Attributes database, int source) {
+        return database.get(SourceAttributes.fact(source, NAME)).map(Superseded::valueOf);
     }
 
     /** For a source whose copy keeps the other attributes. */

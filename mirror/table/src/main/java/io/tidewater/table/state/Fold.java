@@ -256,7 +256,7 @@ final class Fold {
                 // An announcement has its position among those that were lost.
                 announced |= Superseded.of(database).isPresent();
                 if (LostLog.liesBetween(database, now)) {
-                    newCopies.put(change.position(), announced ? Commit.NONE : LostLog.after(now));
+                    newCopies.put(change.position(), announced ? Commit.NONE : LostLog.after(database, now));
                 }
                 database = now;
             }

@@ -45,9 +45,9 @@ class RightsTest {
 
     @Test
     void aRecordThatHasLapsedClosesWhatGoesByIt() {
-        assertThat(denial(ALL, SourceAccess.of(database(OID, true)).lapsed(), SECURED))
+        assertThat(denial(ALL, SourceAccess.of(database(OID, true)).lapsed(Set.of(0)), SECURED))
                 .contains(new Denial.Lapsed());
-        assertThat(denial(ALL, SourceAccess.of(database(OID, false)).lapsed(), ORDINARY))
+        assertThat(denial(ALL, SourceAccess.of(database(OID, false)).lapsed(Set.of(0)), ORDINARY))
                 .isEmpty();
     }
 
@@ -58,7 +58,7 @@ class RightsTest {
 
         for (List<At> liveAndRead : List.of(List.of(secured, open), List.of(open, secured))) {
             var newest = new NewestAccess(
-                    () -> Optional.of(new Live(liveAndRead.getFirst(), List.of(), true)), Optional::empty, () -> false);
+                    () -> Optional.of(new Live(liveAndRead.getFirst(), List.of(), true)), Optional::empty, Set::of);
             assertThat(denial(ALL, newest.forRead(liveAndRead.getLast()).orElseThrow(), ORDINARY))
                     .contains(new Denial.NoRole(Optional.of("row security")));
         }
@@ -68,9 +68,9 @@ class RightsTest {
     void aNodeThatDoesNotFollowTheMetalogHasNoRecordToGoBy() {
         var read = new At(new Position(1), database(OID, false));
 
-        assertThat(new NewestAccess(Optional::empty, Optional::empty, () -> false).forRead(read))
+        assertThat(new NewestAccess(Optional::empty, Optional::empty, Set::of).forRead(read))
                 .isEmpty();
-        assertThat(new NewestAccess(() -> Optional.of(new Live(read, List.of(), false)), Optional::empty, () -> false)
+        assertThat(new NewestAccess(() -> Optional.of(new Live(read, List.of(), false)), Optional::empty, Set::of)
                         .forRead(read))
                 .isEmpty();
     }

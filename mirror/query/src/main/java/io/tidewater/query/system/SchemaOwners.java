@@ -1,0 +1,62 @@
+package io.tidewater.query.system;
+
+import io.tidewater.pgsql.PgException;
+import io.tidewater.pgsql.SqlState;
+import io.tidewater.table.schema.Attributes;
+import io.tidewater.table.schema.SourceView;
+import io.tidewater.table.schema.TableSchema;
+import io.tidewater.table.source.SourceAttributes;
+import io.tidewater.table.source.SourceScope;
+import java.util.Collection;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** Which of several sources each schema belongs to. The first source may create one that the mirror has given to another. */
+final class SchemaOwners {
+    private final List<SourceScope> further;
+    private final Set<String> ofFirst;
+
+    SchemaOwners(List<TableSchema> tables, Collection<SourceView> views, Attributes database) {
+        further = SourceAttributes.further(database);
+        ofFirst = further.isEmpty()
+                ? Set.of()
+                : Stream.concat(
+                                tables.stream()
+                                        .filter(table -> SourceScope.FIRST.hasId(table.id()))
+                                        .map(TableSchema::namespace),
+                                views.stream()
+                                        .filter(view -> SourceScope.FIRST.hasId(view.id()))
+                                        .map(view -> view.heading().namespace()))
+                        .collect(Collectors.toUnmodifiableSet());
+    }
+
+    /** Whether the mirror has only one source. */
+    boolean isEmpty() {
+        return further.isEmpty();
+    }
+
+    /**
+     * Throws if a relation's schema could be that of two sources, or is not that of the function which names it.
+     *
+     * @param confinedTo the number of that function's source, or 0 for no such limit
+     */
+    void require(String schema, String relation, int confinedTo) {
+        Optional<SourceScope> owner = further.stream()
+                .filter(it -> it.schemaAtSource(schema).isPresent())
+                .findAny();
+        if (owner.isPresent() && ofFirst.contains(schema)) {
+            throw new PgException(
+                            SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                            "the first source has a schema \"%s\", and the mirror keeps that name for %s"
+                                    .formatted(schema, owner.get()))
+                    .withHint("Rename the schema, or remove the source and add it under another name.");
+        } else if (confinedTo != 0
+                && owner.filter(it -> it.number() == confinedTo).isEmpty()) {
+            throw PgException.unsupported(
+                    "reading %s.%s in a function of a source with a name".formatted(schema, relation));
+        }
+    }
+}

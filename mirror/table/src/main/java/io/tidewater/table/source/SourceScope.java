@@ -1,0 +1,78 @@
+package io.tidewater.table.source;
+
+import java.util.Optional;
+
+/**
+ * One source's share of a mirror's names and numbers. The first source has the number 0, no name, and all that is left.
+ *
+ * @param number is never given to another source, even after this one is removed
+ */
+public record SourceScope(int number, String name) {
+    public static final SourceScope FIRST = new SourceScope(0, "");
+    public static final int MAX_NUMBER = 64;
+
+    private static final String PUBLIC = "public";
+    private static final int FIRST_FURTHER_ID = 100_000_000;
+    private static final int IDS_PER_SOURCE = 2_500_000;
+
+    /** Its low bits keep the oids of different sources apart in the catalog too, which has room for only 32. */
+    private static final long OID_STEP = (1L << 33) + (1L << 22);
+
+    public boolean isFirst() {
+        return number == 0;
+    }
+
+    /** The mirror's name for one of the source's schemas. */
+    public String schema(String atSource) {
+        if (isFirst() || isCatalog(atSource)) {
+            return atSource;
+        }
+        return atSource.equals(PUBLIC) ? name : name + "_" + atSource;
+    }
+
+    /** The source's name for one of the mirror's schemas, if that can be one of its own. */
+    public Optional<String> schemaAtSource(String inMirror) {
+        if (isFirst()) {
+            return Optional.of(inMirror);
+        } else if (inMirror.equals(name)) {
+            return Optional.of(PUBLIC);
+        }
+        return Optional.of(inMirror).filter(it -> it.startsWith(name + "_")).map(it -> it.substring(name.length() + 1));
+    }
+
+    static boolean isCatalog(String schema) {
+        return schema.equals("pg_catalog") || schema.equals("information_schema");
+    }
+
+    /** The mirror's number for an object or a role of the source. */
+    public long oid(long atSource) {
+        return oid(number, atSource);
+    }
+
+    public static long oid(int source, long atSource) {
+        return atSource + source * OID_STEP;
+    }
+
+    public static int ofOid(long oid) {
+        return (int) (oid / OID_STEP);
+    }
+
+    /** The lowest id of its tables and views. */
+    public int firstId() {
+        return isFirst() ? 1 : FIRST_FURTHER_ID + (number - 1) * IDS_PER_SOURCE;
+    }
+
+    public static int ofId(int tableOrView) {
+        int source = Math.floorDiv(tableOrView - FIRST_FURTHER_ID, IDS_PER_SOURCE) + 1;
+        return source < 1 || source > MAX_NUMBER ? 0 : source;
+    }
+
+    public boolean hasId(int tableOrView) {
+        return ofId(tableOrView) == number;
+    }
+
+    @Override
+    public String toString() {
+        return isFirst() ? "the first source" : "source \"" + name + "\"";
+    }
+}

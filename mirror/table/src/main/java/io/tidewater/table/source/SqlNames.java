@@ -1,0 +1,135 @@
+package io.tidewater.table.source;
+
+import io.tidewater.pgsql.PgException;
+import io.tidewater.pgsql.lexer.Lexer;
+import io.tidewater.pgsql.lexer.Quoting;
+import io.tidewater.pgsql.lexer.Token;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.IntPredicate;
+import java.util.function.UnaryOperator;
+import java.util.regex.Pattern;
+
+/** Puts the mirror's names of schemas into a further source's SQL. */
+record SqlNames(SourceScope source) {
+    /** These would ask the mirror's catalog, which has the first source's roles and other names. */
+    private static final Pattern ASKING_FUNCTION =
+            Pattern.compile("pg_.*|has_.*_privilege|to_reg.*|current_schemas|current_database|row_security_active");
+
+    private static final Pattern ASKING_WORD = Pattern.compile(
+            "reg(class|type|role|namespace|proc|procedure|oper|operator|collation)|current_schema|current_catalog|information_schema|execute");
+
+    /** Within their parentheses, {@code FROM} is followed by a value. */
+    private static final Set<String> TAKING_FROM = Set.of("extract", "substring", "trim", "overlay");
+
+    /** A text in which every qualifier is a schema, such as the name of a type. */
+    String inType(String name) {
+        return name.contains(".") ? renamed(name, Lexer.tokenize(name), _ -> true, Quoting::identifierIfNeeded) : name;
+    }
+
+    /** The same for the name of an attribute, which has both parts in quotes. */
+    String inKey(String key) {
+        return renamed(key, Lexer.tokenize(key), _ -> true, Quoting::identifier);
+    }
+
+    /** Why the text would mean something else in the mirror, if it would. */
+    Optional<String> obstacle(String sql) {
+        List<Token> tokens;
+        try {
+            tokens = Lexer.tokenize(sql);
+        } catch (PgException e) {
+            return Optional.of("its text cannot be read: " + e.getMessage());
+        }
+        for (int i = 0; i + 1 < tokens.size(); i++) {
+            Token token = tokens.get(i);
+            boolean asks = token.isIdentifier()
+                    && (ASKING_WORD.matcher(token.text()).matches()
+                            || (tokens.get(i + 1).isSymbol("(")
+                                    && ASKING_FUNCTION.matcher(token.text()).matches()));
+            boolean namesConfiguration = token.kind() == Token.Kind.STRING
+                    && token.text().contains(".")
+                    && tokens.get(i + 1).isSymbol("::")
+                    && tokens.get(i + 2).text().startsWith("reg");
+            if (asks || namesConfiguration) {
+                return Optional.of(asksCatalog(token.text()));
+            }
+        }
+        return Optional.empty();
+    }
+
+    String asksCatalog(String what) {
+        return "it uses %s, which the mirror cannot answer for %s".formatted(what, source);
+    }
+
+    /**
+     * A qualifier is a schema unless it names a relation or a variable, and each of those is introduced somewhere without a dot
+     * after it. Where a word is both, what surrounds it decides.
+     *
+     * @param outer the names that the text has from outside, such as those of a function's parameters
+     * @param relations those that it is known to read, each as its schema and name
+     * @param printed whether the source has printed it, so that those are all
+     */
+    String inText(String sql, Set<String> outer, Set<List<String>> relations, boolean printed) {
+        List<Token> tokens = Lexer.tokenize(sql);
+        Set<String> others = new HashSet<>(outer);
+        for (int i = 0; i + 1 < tokens.size(); i++) {
+            if (tokens.get(i).isIdentifier() && !tokens.get(i + 1).isSymbol(".")) {
+                others.add(tokens.get(i).text());
+            }
+        }
+        return renamed(
+                sql,
+                tokens,
+                i -> !others.contains(tokens.get(i).text())
+                        || relations.contains(
+                                List.of(tokens.get(i).text(), tokens.get(i + 2).text()))
+                        || namesTypeOrRoutine(tokens, i)
+                        || (!printed && beginsRelation(tokens, i)),
+                Quoting::identifierIfNeeded);
+    }
+
+    private static boolean namesTypeOrRoutine(List<Token> tokens, int i) {
+        boolean goesOn = i + 3 < tokens.size();
+        return (goesOn && tokens.get(i + 3).isSymbol("("))
+                || (tokens.get(i + 2).kind() == Token.Kind.SYMBOL
+                        && i > 1
+                        && tokens.get(i - 2).isKeyword("operator"))
+                || (i > 0
+                        && (tokens.get(i - 1).isSymbol("::")
+                                || tokens.get(i - 1).isKeyword("collate")
+                                || (tokens.get(i - 1).isKeyword("as")
+                                        && goesOn
+                                        && tokens.get(i + 3).isSymbol(")"))));
+    }
+
+    private static boolean beginsRelation(List<Token> tokens, int i) {
+        if (i < 2 || !tokens.get(i - 1).isKeyword("from")) {
+            return i > 0 && tokens.get(i - 1).isKeyword("join");
+        }
+        int opening = i - 1;
+        for (int depth = 0; opening > 0 && depth >= 0; opening--) {
+            depth += tokens.get(opening).isSymbol(")") ? 1 : tokens.get(opening).isSymbol("(") ? -1 : 0;
+        }
+        return !tokens.get(i - 2).isKeyword("distinct")
+                && !TAKING_FROM.contains(tokens.get(opening).text());
+    }
+
+    private String renamed(String sql, List<Token> tokens, IntPredicate isSchema, UnaryOperator<String> quoting) {
+        var out = new StringBuilder();
+        int copied = 0;
+        for (int i = 0; i + 2 < tokens.size(); i++) {
+            Token token = tokens.get(i);
+            if (token.isIdentifier()
+                    && tokens.get(i + 1).isSymbol(".")
+                    && (i == 0 || !tokens.get(i - 1).isSymbol("."))
+                    && !SourceScope.isCatalog(token.text())
+                    && isSchema.test(i)) {
+                out.append(sql, copied, token.start()).append(quoting.apply(source.schema(token.text())));
+                copied = token.end();
+            }
+        }
+        return out.append(sql, copied, sql.length()).toString();
+    }
+}
