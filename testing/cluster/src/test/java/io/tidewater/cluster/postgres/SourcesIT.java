@@ -37,7 +37,8 @@ class SourcesIT {
               FROM sales.sales JOIN accounts ON accounts.id = sales.account;
             CREATE VIEW asks AS SELECT pg_has_role('clerks', 'member');
             CREATE ROLE ana LOGIN; CREATE ROLE clerks; GRANT USAGE ON SCHEMA sales TO PUBLIC;
-            GRANT SELECT ON accounts, sales.report TO PUBLIC; GRANT SELECT ON sales.sales TO clerks;
+            CREATE VIEW sales.ids AS SELECT id FROM sales.sales;
+            GRANT SELECT ON accounts, sales.ids TO PUBLIC; GRANT SELECT ON sales.sales TO clerks;
             ALTER TABLE accounts ENABLE ROW LEVEL SECURITY;
             CREATE POLICY of_clerks ON accounts TO clerks USING (true);
             CREATE POLICY own ON accounts USING (owner = current_user AND id <= %1$d);
@@ -141,7 +142,7 @@ class SourcesIT {
                 Connection root = cluster.newUser("root", "--as-source")) {
             assertThat(rows(ana, "SELECT count(*) FROM accounts")).containsExactly("20");
             assertThat(rows(ana, "SELECT id FROM billing.accounts ORDER BY id")).containsExactly("2", "4", "6");
-            assertThat(rows(ana, "SELECT billing.everything(), count(*) FROM billing_sales.report"))
+            assertThat(rows(ana, "SELECT billing.everything(), count(*) FROM billing_sales.ids"))
                     .containsExactly("20|9");
             assertDenied(ana, "SELECT * FROM billing_sales.sales");
             update(ana, "SET search_path = billing");
@@ -150,7 +151,7 @@ class SourcesIT {
             assertThat(rows(ana, "SELECT count(*) FROM sales.sales")).containsExactly("9");
             for (Connection stranger : List.of(ana, root)) {
                 assertDenied(stranger, "SELECT * FROM billing.accounts");
-                assertDenied(stranger, "SELECT * FROM billing_sales.report");
+                assertDenied(stranger, "SELECT * FROM billing_sales.ids");
                 assertDenied(stranger, "SELECT billing.everything()");
             }
         }

@@ -183,7 +183,7 @@ public final class Analysts {
         };
     }
 
-    private static List<List<Optional<Value>>> rowsOf(Scan scan) {
+    public static List<List<Optional<Value>>> rowsOf(Scan scan) {
         Scan.Cursor cursor = scan.open().cursor();
         List<List<Optional<Value>>> rows = new ArrayList<>();
         for (Batch batch; (batch = cursor.next()) != null; ) {

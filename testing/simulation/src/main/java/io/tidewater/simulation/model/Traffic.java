@@ -43,9 +43,13 @@ public final class Traffic {
     private final RandomValues values;
     private final List<Session> open = new ArrayList<>();
     private final Map<Integer, List<Row>> written = new HashMap<>();
-    private int lastId;
+    private final int idsAfter;
+private int lastId;
 
-    public Traffic(Source source, RandomGenerator random) {
+    public Traffic(Source source, RandomGenerator random) { this(source, random, 0); }
+
+/** @param idsAfter is added to the id of each table */
+public Traffic(Source source, RandomGenerator random, int idsAfter) { this.idsAfter = idsAfter;
         this.source = source;
         this.random = random;
         this.values = new RandomValues(random);
@@ -176,7 +180,7 @@ public final class Traffic {
             columns.add(new Column(++lastId, "c" + lastId, values.type(), random.nextInt(4) > 0));
         }
         Collections.shuffle(columns, random);
-        return new TableSchema(++lastId, 1, "public", "t" + lastId, columns, key);
+        return new TableSchema(idsAfter + ++lastId, 1, "public", "t" + lastId, columns, key);
     }
 
     private TableSchema altered(TableSchema table) {
