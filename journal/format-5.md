@@ -3,7 +3,7 @@
 ## The problem
 
 Four things need a change of the stored format: packed pages, strays, several sources, and the past of tables. Each change of format costs an ordered upgrade, and code that reads the older one for ever.
-So all four share one number, and are designed together here. The first two are built. The rest of this page is a design, made by reading the code, and nothing in it has been measured.
+So all four share one number, and are designed together here. The first three are built. The rest of this page is a design, made by reading the code, and nothing in it has been measured.
 
 Until it is released, format 5 may change in place. Formats 1 to 4 each have a stored cluster that every build must open, and 0.5.1's was added for this.
 
@@ -14,20 +14,12 @@ Until it is released, format 5 may change in place. Formats 1 to 4 each have a s
 | [Packed pages](packed-pages.md), sorted by a hash of the tenant | A run says that it is packed, and names its dictionaries. | Its runs are read as they are, while apply builds them again. |
 | Strays | A part of each child's index in the state, and a change that edits it. | Its runs are not vouched for, so readers search their links. |
 
-## Room for several sources
+## Several sources
 
-Only the metalog and the names of things know the source. Snapshots, masks, apply and the order of reads go by one position, and keep doing so.
+[They are built](several-sources.md). An entry's payload goes on after the voided objects, and a watermark lists each source's own position. A mirror with one source has neither, so its payloads are those of format 4.
+The first source's cursor stays where it was. Moving it into the list would be tidier, but then every entry would have two layouts, for no gain.
 
-| | format 5 | a mirror with one source |
-|---|---|---|
-| Cursors | An entry's payload goes on after the voided objects, with a list of further sources. Each has its name, its cursor, and the time as of which it is fresh. A source that is down repeats its last. | The list is left out, so the payload is that of format 4. |
-| Positions | While there are further sources, capture numbers the commits as it cuts a batch, going on from the last position. The cursors then say which log addresses a position stands for. | They stay its log addresses, so no reader's saved position changes when a second source is added. |
-| Freshness | The head's time is the least of all sources that serve. `max_staleness` takes those of the sources that a query reads from the list. | As now. |
-| Table ids | Each source gets a range, noted in the database's attributes. | Its ids stay. |
-| Attributes, and the keys under `postgres/` and `source-access/` | Those of a further source have its name in front. | They have none, as now. |
-| Shards | Each shard's table is a stored table, with an attribute that names the shard. The plan unites them. | |
-
-The cursor of the source without a name stays where it is. Moving it into the list would be tidier, but then every entry would have two layouts, for no gain.
+Shards are not built. Each shard's table is to be a stored table, with an attribute that names the shard, and the plan unites them.
 
 ## Room for the past
 

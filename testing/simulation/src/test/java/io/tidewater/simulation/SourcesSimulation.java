@@ -1,61 +1,62 @@
 package io.tidewater.simulation;
 
-import io.tidewater.apply.Duty;
-import io.tidewater.apply.ApplyWorker;
-import io.tidewater.scan.snapshot.ExactReader;
-import io.tidewater.simulation.world.Scheduler;
-import io.tidewater.simulation.model.Traffic;
-import io.tidewater.capture.SourceList;
-import io.tidewater.table.metalog.MetalogEntry;
-import io.tidewater.simulation.world.Host;
-import io.tidewater.log.Entry;
-import java.time.Duration;
-import io.tidewater.table.schema.TableSchema;
-import io.tidewater.simulation.model.Table;
-import java.util.SplittableRandom;
-import io.tidewater.table.source.SourceScope;
-import io.tidewater.simulation.world.Network;
-import io.tidewater.table.source.SourceMark;
-import java.util.stream.LongStream;
-import java.util.Collection;
-import io.tidewater.scan.snapshot.Snapshot;
-import java.util.random.RandomGenerator;
-import io.tidewater.capture.ChangeSource;
-import java.util.Comparator;
-import com.google.common.collect.Lists;
-import io.tidewater.base.Position;
-import java.util.ArrayList;
-import io.tidewater.capture.Capture;
-import io.tidewater.follow.MirrorFollower;
-import java.util.Optional;
-import io.tidewater.table.source.TableRenaming;
 import static java.nio.charset.StandardCharsets.UTF_8;
-import io.tidewater.simulation.check.Analysts;
-import java.util.List;
-import java.util.stream.Stream;
-import io.tidewater.objects.ObjectStore;
-import io.tidewater.testkit.MemoryStore;
-import io.tidewater.follow.FollowerOptions;
-import io.tidewater.apply.ApplyOptions;
-import io.tidewater.capture.ChangeSink;
-import io.tidewater.table.schema.ValueOrder;
-import io.tidewater.simulation.check.Promise;
-import io.tidewater.scan.ScanRequest;
-import io.tidewater.scan.Cancellation;
-import io.tidewater.objects.StoreException;
-import io.tidewater.table.schema.Value;
-import io.tidewater.simulation.model.Source;
-import io.tidewater.follow.Database;
 import static org.assertj.core.api.Assertions.assertThat;
-import java.util.TreeMap;
-import io.tidewater.table.state.VersionReader;
+
+import com.google.common.collect.Lists;
+import io.tidewater.apply.ApplyOptions;
+import io.tidewater.apply.ApplyWorker;
+import io.tidewater.apply.Duty;
+import io.tidewater.base.Position;
 import io.tidewater.base.UserError;
-import io.tidewater.table.schema.SourceCursor;
-import io.tidewater.table.metalog.Metalog;
-import java.util.Map;
-import io.tidewater.table.schema.Column;
+import io.tidewater.capture.Capture;
+import io.tidewater.capture.ChangeSink;
+import io.tidewater.capture.ChangeSource;
+import io.tidewater.capture.SourceList;
+import io.tidewater.follow.Database;
+import io.tidewater.follow.FollowerOptions;
+import io.tidewater.follow.MirrorFollower;
+import io.tidewater.log.Entry;
+import io.tidewater.objects.ObjectStore;
+import io.tidewater.objects.StoreException;
+import io.tidewater.scan.Cancellation;
+import io.tidewater.scan.ScanRequest;
+import io.tidewater.scan.snapshot.ExactReader;
+import io.tidewater.scan.snapshot.Snapshot;
+import io.tidewater.simulation.check.Analysts;
+import io.tidewater.simulation.check.Promise;
+import io.tidewater.simulation.model.Source;
+import io.tidewater.simulation.model.Table;
+import io.tidewater.simulation.model.Traffic;
+import io.tidewater.simulation.world.Host;
+import io.tidewater.simulation.world.Network;
+import io.tidewater.simulation.world.Scheduler;
 import io.tidewater.table.filter.Filter;
 import io.tidewater.table.metalog.ChangeColumns;
+import io.tidewater.table.metalog.Metalog;
+import io.tidewater.table.metalog.MetalogEntry;
+import io.tidewater.table.schema.Column;
+import io.tidewater.table.schema.SourceCursor;
+import io.tidewater.table.schema.TableSchema;
+import io.tidewater.table.schema.Value;
+import io.tidewater.table.schema.ValueOrder;
+import io.tidewater.table.source.SourceMark;
+import io.tidewater.table.source.SourceScope;
+import io.tidewater.table.source.TableRenaming;
+import io.tidewater.table.state.VersionReader;
+import io.tidewater.testkit.MemoryStore;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.random.RandomGenerator;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /**
  * One seeded run with three sources, two capture nodes that the store elects, and faults. One source is added and another removed under
@@ -163,7 +164,8 @@ final class SourcesSimulation {
             case 0 -> start(name);
             case 1 -> hosts.get(name).cutOff(network.stall());
             case 2 -> hosts.get(name).freeze(network.stall());
-            default -> pick(members).downUntil = scheduler.nanos() + network.stall().toNanos();
+            default ->
+                pick(members).downUntil = scheduler.nanos() + network.stall().toNanos();
         }
     }
 
@@ -203,10 +205,13 @@ final class SourcesSimulation {
             @Override
             public List<Integer> tablesAt(Position position) {
                 return new ExactReader(host, store, RunPlan.MIRROR, 1 << 20)
-                        .withPartialCopiesAt(position).tables().stream().map(TableSchema::id).toList();
+                        .withPartialCopiesAt(position).tables().stream()
+                                .map(TableSchema::id)
+                                .toList();
             }
         };
-        var capture = new Capture(host, store, RunPlan.MIRROR, list.open(SourceScope.FIRST), list, plan.capture(), () -> 0);
+        var capture =
+                new Capture(host, store, RunPlan.MIRROR, list.open(SourceScope.FIRST), list, plan.capture(), () -> 0);
         host.loop(() -> {
             capture.step();
             assertThat(capture.report().problems()).noneMatch(problem -> problem.contains("Capture failed"));
@@ -216,7 +221,8 @@ final class SourcesSimulation {
 
     private void runApply(Host host, ObjectStore store) {
         Duration kept = Duration.ofHours(1);
-        var worker = new ApplyWorker(host, store, new ApplyOptions(host.name(), RunPlan.MIRROR, plan.interval(), kept, kept, plan.limits()));
+        var worker = new ApplyWorker(
+                host, store, new ApplyOptions(host.name(), RunPlan.MIRROR, plan.interval(), kept, kept, plan.limits()));
         for (Duty duty : Duty.values()) {
             host.loop(() -> {
                 try {
@@ -256,7 +262,10 @@ final class SourcesSimulation {
             Member member = members.get(mark.source().number());
             Promise.FRESH.require(mark.position() >= member.seen, "%s moves back", member.scope);
             member.seen = mark.position();
-            if (!unwanted.contains(member.scope.name())) { checkInnerCommit(member); } }
+            if (!unwanted.contains(member.scope.name())) {
+                checkInnerCommit(member);
+            }
+        }
         reads++;
         return live;
     }
@@ -266,7 +275,10 @@ final class SourcesSimulation {
         for (SourceMark mark : snapshot.sources()) {
             Member member = members.get(mark.source().number());
             for (Table table : member.source.at(mark.position()).orElseThrow().values()) {
-                expected.add(member.scope.isFirst() ? table.schema() : new TableRenaming(member.scope).inMirror(table.schema()));
+                expected.add(
+                        member.scope.isFirst()
+                                ? table.schema()
+                                : new TableRenaming(member.scope).inMirror(table.schema()));
                 check(snapshot, table);
             }
         }
@@ -275,16 +287,25 @@ final class SourcesSimulation {
 
     private void checkInnerCommit(Member member) {
         int number = member.scope.number();
-        long compacted = new VersionReader(clock, bucket, RunPlan.MIRROR).poll().compacted().head().positionIn(number);
+        long compacted = new VersionReader(clock, bucket, RunPlan.MIRROR)
+                .poll()
+                .compacted()
+                .head()
+                .positionIn(number);
         var reader = new ExactReader(clock, bucket, RunPlan.MIRROR, 1 << 24, member.scope);
         long published = MetalogEntry.decode(head().payload()).head().positionIn(number);
-        Promise.DURABLE.require(member.source.released() <= published, "%s has dropped log that the metalog lacks", member.scope);
+        Promise.DURABLE.require(
+                member.source.released() <= published, "%s has dropped log that the metalog lacks", member.scope);
         if (published > compacted) {
             long asked = random.nextLong(compacted, published) + 1;
-            long commit = LongStream.iterate(asked, it -> it - 1).filter(it -> member.source.at(it).isPresent()).findFirst().orElseThrow();
+            long commit = LongStream.iterate(asked, it -> it - 1)
+                    .filter(it -> member.source.at(it).isPresent())
+                    .findFirst()
+                    .orElseThrow();
             Snapshot snapshot = reader.at(new Position(asked), Duration.ZERO).orElseThrow();
             Collection<Table> tables = member.source.at(commit).orElseThrow().values();
-            Promise.requireSameRows(snapshot.tables(), tables.stream().map(Table::schema).toList(), "the catalog of " + member.scope);
+            Promise.requireSameRows(
+                    snapshot.tables(), tables.stream().map(Table::schema).toList(), "the catalog of " + member.scope);
             tables.forEach(table -> check(snapshot, table));
             innerReads += asked < published ? 1 : 0;
         }
@@ -295,9 +316,17 @@ final class SourcesSimulation {
         TableSchema schema = table.schema();
         String what = "%s at %s".formatted(schema.name(), snapshot.sources());
         Promise.requireSameRows(scan(snapshot, schema, false, schema.columns()), table.values(), what);
-        List<List<Optional<Value>>> feed = new ArrayList<>(scan(snapshot, schema, true, List.of(ChangeColumns.POSITION, ChangeColumns.SEQUENCE, ChangeColumns.OPERATION)));
-        feed.sort(Comparator.<List<Optional<Value>>>comparingLong(row -> number(row, 0)).thenComparingLong(row -> number(row, 1)));
-        assertThat(Lists.transform(feed, row -> number(row, 1) + new String(ValueOrder.bytes(row.get(2).orElseThrow()), UTF_8)))
+        List<List<Optional<Value>>> feed = new ArrayList<>(scan(
+                snapshot,
+                schema,
+                true,
+                List.of(ChangeColumns.POSITION, ChangeColumns.SEQUENCE, ChangeColumns.OPERATION)));
+        feed.sort(Comparator.<List<Optional<Value>>>comparingLong(row -> number(row, 0))
+                .thenComparingLong(row -> number(row, 1)));
+        assertThat(Lists.transform(
+                        feed,
+                        row -> number(row, 1)
+                                + new String(ValueOrder.bytes(row.get(2).orElseThrow()), UTF_8)))
                 .as("the feed of " + what)
                 .isEqualTo(Lists.transform(table.feed(), event -> event.sequence() + event.operation()));
     }
@@ -306,9 +335,12 @@ final class SourcesSimulation {
         return ValueOrder.number(row.get(column).orElseThrow());
     }
 
-    private static List<List<Optional<Value>>> scan(Snapshot snapshot, TableSchema table, boolean feed, List<Column> columns) {
-        var request = new ScanRequest(table.id(), feed, Lists.transform(columns, Column::id), Filter.TRUE, null, List.of());
-        return Analysts.rowsOf(snapshot.scan(List.of(request), Cancellation.NONE).getFirst());
+    private static List<List<Optional<Value>>> scan(
+            Snapshot snapshot, TableSchema table, boolean feed, List<Column> columns) {
+        var request =
+                new ScanRequest(table.id(), feed, Lists.transform(columns, Column::id), Filter.TRUE, null, List.of());
+        return Analysts.rowsOf(
+                snapshot.scan(List.of(request), Cancellation.NONE).getFirst());
     }
 
     private <T> T pick(List<T> items) {

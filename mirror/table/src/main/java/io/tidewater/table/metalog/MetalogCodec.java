@@ -1,6 +1,5 @@
 package io.tidewater.table.metalog;
 
-import com.google.common.collect.ImmutableMap;
 import io.tidewater.base.Position;
 import io.tidewater.log.LogSlot;
 import io.tidewater.table.codec.ByteInput;
@@ -8,6 +7,7 @@ import io.tidewater.table.codec.ByteOutput;
 import io.tidewater.table.schema.SourceCursor;
 import io.tidewater.table.source.Stretch;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -102,10 +102,18 @@ final class MetalogCodec {
         in.check(lastNumber > 0, "bytes follow its end");
         return new FurtherSources(
                 lastNumber,
-                ImmutableMap.copyOf(in.readList(() -> Map.entry(in.readVarInt(), readCursor(in)))),
-                ImmutableMap.copyOf(in.readList(() -> Map.entry(
-                        in.readVarInt(),
-                        new Freshness(new LogSlot(in.readVarLong()), new Position(in.readVarLong()))))),
+                byNumber(in, in.readList(() -> Map.entry(in.readVarInt(), readCursor(in)))),
+                byNumber(
+                        in,
+                        in.readList(() -> Map.entry(
+                                in.readVarInt(),
+                                new Freshness(new LogSlot(in.readVarLong()), new Position(in.readVarLong()))))),
                 in.readList(() -> new Stretch(in.readVarInt(), new Position(in.readVarLong()), in.readVarLong())));
+    }
+
+    private static <T> Map<Integer, T> byNumber(ByteInput in, List<Map.Entry<Integer, T>> entries) {
+        Map<Integer, T> all = new HashMap<>();
+        entries.forEach(entry -> in.check(all.put(entry.getKey(), entry.getValue()) == null, "a source repeats"));
+        return all;
     }
 }

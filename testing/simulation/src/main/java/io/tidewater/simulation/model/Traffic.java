@@ -44,12 +44,15 @@ public final class Traffic {
     private final List<Session> open = new ArrayList<>();
     private final Map<Integer, List<Row>> written = new HashMap<>();
     private final int idsAfter;
-private int lastId;
+    private int lastId;
 
-    public Traffic(Source source, RandomGenerator random) { this(source, random, 0); }
+    public Traffic(Source source, RandomGenerator random) {
+        this(source, random, 0);
+    }
 
-/** @param idsAfter is added to the id of each table */
-public Traffic(Source source, RandomGenerator random, int idsAfter) { this.idsAfter = idsAfter;
+    /** @param idsAfter is added to the id of each table */
+    public Traffic(Source source, RandomGenerator random, int idsAfter) {
+        this.idsAfter = idsAfter;
         this.source = source;
         this.random = random;
         this.values = new RandomValues(random);

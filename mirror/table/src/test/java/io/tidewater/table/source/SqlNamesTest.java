@@ -1,0 +1,48 @@
+package io.tidewater.table.source;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class SqlNamesTest {
+    private static final SqlNames NAMES = new SqlNames(new SourceScope(1, "b"));
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            SELECT o.id FROM public.orders o                          | SELECT o.id FROM b.orders o
+            SELECT orders.id FROM sales.orders, "My s".t              | SELECT orders.id FROM b_sales.orders, "b_My s".t
+            SELECT sales.id FROM sales.sales                          | SELECT sales.id FROM b_sales.sales
+            SELECT sales.f(sales.x::sales.t) FROM sales               | SELECT b_sales.f(sales.x::b_sales.t) FROM sales
+            SELECT extract(day FROM s.at) FROM s.s                    | SELECT extract(day FROM s.at) FROM b_s.s
+            SELECT 1 FROM s.s WHERE 1 IS DISTINCT FROM s.n            | SELECT 1 FROM b_s.s WHERE 1 IS DISTINCT FROM s.n
+            SELECT 'public.x', pg_catalog.abs(1), arg.field           | SELECT 'public.x', pg_catalog.abs(1), arg.field
+            SELECT public.t.c OPERATOR(public.=) 1 FROM public.t      | SELECT b.t.c OPERATOR(b.=) 1 FROM b.t
+            SELECT x.a FROM json_to_record('{}') x(a public.level)    | SELECT x.a FROM json_to_record('{}') x(a b.level)
+            """)
+    void renamesSchemasAndNothingElse(String atSource, String inMirror) {
+        assertThat(NAMES.inText(atSource, Set.of("arg"), Set.of(), false)).isEqualTo(inMirror);
+    }
+
+    @Test
+    void renamesTheSchemaOfATypeAndNotItsLabels() {
+        assertThat(NAMES.inType("enum('public.a') public.level[]")).isEqualTo("enum('public.a') b.level[]");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "pg_has_role('a', 'member')",
+                "'t'::regclass",
+                "has_table_privilege('t', 'select')",
+                "current_schema",
+                "'public.c'::regconfig",
+                "'unclosed"
+            })
+    void refusesWhatTheMirrorWouldAnswerForAnotherSource(String sql) {
+        assertThat(NAMES.obstacle(sql)).isPresent();
+    }
+}
