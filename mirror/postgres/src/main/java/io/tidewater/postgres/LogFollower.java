@@ -190,7 +190,8 @@ final class LogFollower implements AutoCloseable {
                 new TrailingSnapshots(database, housekeeper::tick),
                 rowsByKey,
                 mirrorWriter.omittedValues(),
-                receipts);
+                receipts,
+                catalog);
         this.sourceValues = new SourceValues(
                 environment,
                 rowsByKey,
@@ -496,6 +497,7 @@ final class LogFollower implements AutoCloseable {
                 slot.handOvers(),
                 slot.standbyStretches(),
                 standbyChoice.reads(),
+                replacedValues.reads(),
                 slot.stalls(),
                 Duration.ofNanos(silentNanos),
                 slot.queue().streamedMessages(),
@@ -519,6 +521,7 @@ final class LogFollower implements AutoCloseable {
             long handOvers,
             long standbyStretches,
             long standbyReads,
+            long trailingReads,
             long stalls,
             Duration streamSilence,
             long streamedMessages,

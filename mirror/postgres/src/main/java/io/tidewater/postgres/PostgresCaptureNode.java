@@ -137,6 +137,7 @@ public final class PostgresCaptureNode implements Node {
         metrics.watch("catch_ups_total", progress, LogFollower.Progress::catchUps);
         metrics.watch("standby_stretches_total", progress, LogFollower.Progress::standbyStretches);
         metrics.watch("standby_reads_total", progress, LogFollower.Progress::standbyReads);
+        metrics.watch("large_value_snapshot_reads_total", progress, LogFollower.Progress::trailingReads);
         metrics.watch("catch_up_hand_overs_total", progress, LogFollower.Progress::handOvers);
         metrics.watch("failed_catch_ups_total", progress, LogFollower.Progress::failedCatchUps);
         metrics.watch("stream_stalls_total", progress, LogFollower.Progress::stalls);

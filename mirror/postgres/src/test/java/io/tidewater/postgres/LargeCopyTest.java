@@ -56,6 +56,38 @@ class LargeCopyTest extends OnEachVersion {
         assertThat(MirrorRig.table(rig.assertMirrored(), "large")).isEqualTo(MirrorRig.table(mirror, "large"));
     }
 
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2})
+    void aTableThatHasOnlyGrownTakesNoDiskUntilItsRowsChange(long seed) {
+        rig.sql("""
+                CREATE TABLE events (id uuid PRIMARY KEY, n int);
+                INSERT INTO events SELECT md5(n::text)::uuid, n FROM generate_series(1, 20000) n""");
+        rig.set("source.copy_rate", "8000");
+        CopyGate gate = rig.holdCopy("events", 60); // Half of it.
+        rig.install();
+        rig.startCapture();
+        rig.awaitCopiedRows(5000);
+        assertThat(rig.captureDisk().resolve("copied-keys")).doesNotExist();
+        int id = rig.published().tables().getFirst().id();
+
+        var random = new Random(seed * 43 + version);
+        for (int i = 1; i <= 200; i++) {
+            int n = i < 20 ? -random.nextInt(i) : random.nextInt(-i, 20_000);
+            rig.sql(
+                    "INSERT INTO events VALUES (md5('%d')::uuid, %1$d)".formatted(-i),
+                    (random.nextBoolean() ? "UPDATE events SET n = 0" : "DELETE FROM events")
+                            + " WHERE id = md5('%d')::uuid".formatted(n));
+            if (i == 100) {
+                rig.caughtUp();
+                gate.open();
+            }
+        }
+
+        Snapshot mirror = rig.assertMirrored();
+        assertThat(mirror.tables().getFirst().id()).as("it was copied once").isEqualTo(id);
+        FeedReplay.assertLeadsToTable(mirror, mirror.tables().getFirst());
+    }
+
     /** Only equal rows can make the first sweep take out the wrong one. */
     @ParameterizedTest
     @ValueSource(booleans = {false, true})

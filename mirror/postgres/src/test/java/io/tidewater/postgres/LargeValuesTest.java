@@ -1,12 +1,15 @@
 package io.tidewater.postgres;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Ascii;
 import com.google.common.base.Splitter;
+import com.google.common.collect.Lists;
 import io.tidewater.base.Environment;
 import io.tidewater.postgres.history.Bookmark;
 import io.tidewater.scan.snapshot.Snapshot;
+import io.tidewater.table.schema.Value;
 import io.tidewater.testkit.Eventually;
 import io.tidewater.testkit.Slow;
 import java.io.IOException;
@@ -153,6 +156,52 @@ class LargeValuesTest extends OnEachVersion {
         assertSigned(places);
     }
 
+    /** The mirror answers nothing until the end, so the hold lasts through all these changes. */
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void aHeldTablesReplacedValuesComeFromThereToo(long seed) {
+        var random = new Random(seed * 47 + version);
+        rig.sql(DOCS, SIGNED);
+        rig.set("source.max_table_wait", "1s");
+        rig.start();
+        rig.settled();
+        CompletableFuture<Void> reads = rig.holdReadsOfRows();
+        try {
+            for (int id = 1; id <= 120; id++) {
+                rig.sql("UPDATE docs SET n = n + 1 WHERE id = %d; UPDATE docs SET a = large() WHERE id = %1$d"
+                        .formatted(id));
+                if (id == 1) {
+                    rig.awaitProblem("Holding public.docs");
+                }
+                change(random);
+                if (id % 4 == 0) {
+                    rig.caughtUp();
+                }
+            }
+            Eventually.until("the source is read at a trailing snapshot", () -> {
+                rig.sql("UPDATE docs SET n = n + 1 WHERE id = %d; UPDATE docs SET a = large() WHERE id = %1$d"
+                        .formatted(random.nextInt(ROWS)));
+                rig.caughtUp();
+                return rig.report().gauge("large_value_snapshot_reads_total").orElseThrow() > 0;
+            });
+        } finally {
+            reads.complete(null);
+        }
+
+        Snapshot mirror = rig.assertMirrored();
+        assertThat(mirror.tables().getFirst().id())
+                .as("it was not copied again")
+                .isOne();
+        FeedReplay.assertLeadsToTable(mirror, mirror.tables().getFirst());
+        List<String> cells = FeedReplay.values(mirror, mirror.tables().getFirst()).stream()
+                .map(value -> value instanceof Value.OfBytes(byte[] text) ? new String(text, UTF_8) : "null")
+                .toList();
+        assertThat(Lists.partition(cells, 5))
+                .filteredOn(row -> !row.get(2).equals("null"))
+                .hasSizeGreaterThan(ROWS)
+                .allMatch(LargeValuesTest::isSigned);
+    }
+
     @Test
     void theSourceIsNotScannedForAKeyWhoseOperatorIsAnExtensions() {
         rig.sql(DOCS, "CREATE EXTENSION citext; ALTER TABLE docs ALTER id TYPE citext");
@@ -194,9 +243,12 @@ class LargeValuesTest extends OnEachVersion {
             Snapshot then = rig.at(place);
             assertThat(MirrorRig.rows(then, then.tables().getFirst()))
                     .map(row -> Splitter.on('|').trimResults().splitToList(row))
-                    .allMatch(
-                            row -> row.get(4).equals(row.get(2).substring(0, 32) + Ascii.truncate(row.get(3), 32, "")));
+                    .allMatch(LargeValuesTest::isSigned);
         }
+    }
+
+    private static boolean isSigned(List<String> row) {
+        return row.get(4).strip().equals(row.get(2).substring(0, 32) + Ascii.truncate(row.get(3), 32, ""));
     }
 
     private void change(Random random) {

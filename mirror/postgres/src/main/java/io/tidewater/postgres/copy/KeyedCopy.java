@@ -44,13 +44,18 @@ import org.jspecify.annotations.Nullable;
  * <p>An update that leaves out large values cannot become an insert. Its row is owed until a piece brings those values.
  * It may have moved to a page that was read before, so further sweeps then read the rows that were written lately.
  *
- * <p>After a crash the mirror tells which keys it has. Until they are read, the table's changes wait on disk. So they
+ * <p>Only an update or a delete needs to know the keys that pieces have brought. So they are not recorded for a table that
+ * has only ever grown, until it gets one.
+ *
+ * <p>Then, or after a crash, the mirror tells which keys it has. Until they are read, the table's changes wait on disk. So they
  * do, and the pieces too, during a long look for the large values of a row that was copied before.
  */
 final class KeyedCopy extends TableCopy {
     private static final int MIN_FILTER_BITS = 1 << 16;
     private static final int MAX_FILTER_BITS = 1 << 28;
     private static final int FILTER_BITS_PER_PAGE = 1 << 11;
+
+    private static final int FEW_PIECES = 4;
 
     /** Each misses only the owed rows that move back while it runs. */
     private static final int MAX_FURTHER_SWEEPS = 20;
@@ -88,6 +93,14 @@ final class KeyedCopy extends TableCopy {
     private OptionalLong earlierHorizon = OptionalLong.empty();
 
     private @Nullable CompletableFuture<?> loading;
+    private boolean recordsKeys;
+
+    /** Whether the mirror has keys that were not recorded. */
+    private boolean hasUnrecordedKeys;
+
+    /** If these are needed: the end of a commit that lacks some of them, once a step has told. */
+    private OptionalLong loadAfter = OptionalLong.empty();
+
     private OptionalLong since = OptionalLong.empty();
     private @Nullable VisibleTransactions surveyed;
     private OptionalInt oldestWriter = OptionalInt.empty();
@@ -100,8 +113,12 @@ final class KeyedCopy extends TableCopy {
     private PageSweep.Place furtherNext = PageSweep.Place.START;
     private volatile boolean closed;
 
-    KeyedCopy(CopyResources resources, MirroredTable table, long pages) {
+    KeyedCopy(CopyResources resources, MirroredTable table, long pages, boolean onlyGrows) {
         super(resources, table.id());
+        this.recordsKeys = !onlyGrows
+                || pages <= FEW_PIECES * resources.pagesPerPiece
+                || !resources.published.takesCommits()
+                || !table.lacking().isEmpty();
         this.given = new GivenKeys(resources.keys);
         this.key = new RowKey(table.schema());
         this.group = groupOf(table);
@@ -113,7 +130,7 @@ final class KeyedCopy extends TableCopy {
 
     /** @param mirror as of the progress */
     static KeyedCopy resumed(CopyResources resources, MirroredTable table, CopyProgress progress, Snapshot mirror) {
-        var copy = new KeyedCopy(resources, table, Integer.MAX_VALUE);
+        var copy = new KeyedCopy(resources, table, Integer.MAX_VALUE, false);
         copy.goOnFrom(progress);
         copy.earlierHorizon = OptionalLong.of(progress.horizon());
         copy.since = progress.since();
@@ -167,6 +184,9 @@ final class KeyedCopy extends TableCopy {
 
     @Override
     void change(MirroredTable table, long commit, int transaction, Operation operation, RowWriter row) {
+        if (operation != Operation.INSERT) {
+            recordKeysIfUnseen(row.buffer());
+        }
         if (isHolding()) {
             held.add(new HeldChanges.Change(commit, transaction, operation, row));
         } else {
@@ -179,6 +199,7 @@ final class KeyedCopy extends TableCopy {
     boolean change(
             MirroredTable table, long commit, int transaction, PartialUpdate update, Supplier<List<byte[]>> upcoming) {
         resources.mirrorWriter.omittedValues().requireTracked(table);
+        recordKeysIfUnseen(update.formerKey());
         if (commit != passedCommit) {
             lookup.renewPatience();
         }
@@ -190,8 +211,19 @@ final class KeyedCopy extends TableCopy {
         return pass(table, transaction, update, upcoming);
     }
 
+    private void recordKeysIfUnseen(byte[] row) {
+        if (!recordsKeys && given.stateOf(key.of(row, 0)) == GivenKeys.State.UNSEEN) {
+            recordsKeys = true;
+            pause();
+        }
+    }
+
+    private boolean lacksKeys() {
+        return recordsKeys && hasUnrecordedKeys;
+    }
+
     private boolean isHolding() {
-        return loading != null || held.size() > 0 || isRemoving;
+        return lacksKeys() || loading != null || held.size() > 0 || isRemoving;
     }
 
     /** The leaves were dropped or truncated. The stream brings any rows that they get later. Returns false if it cannot go on. */
@@ -269,6 +301,10 @@ final class KeyedCopy extends TableCopy {
 
     @Override
     Outcome step(MirroredTable table, long streamedThrough, int piecesAhead) {
+        if (lacksKeys()) {
+            loadOncePublished(table, streamedThrough);
+            return Outcome.IDLE;
+        }
         if (loading != null) {
             if (!loading.isDone()) {
                 return Outcome.IDLE;
@@ -292,6 +328,7 @@ final class KeyedCopy extends TableCopy {
                 table,
                 isFurther ? OptionalLong.of(horizon()) : earlierHorizon,
                 isFurther,
+                recordsKeys,
                 owesUnknownRows || resources.mirrorWriter.omittedValues().tracks(table));
         sweep.readAhead(
                 piecesAhead, this::nextPieceNumber, (visit, piece, isLast) -> fill(reading, visit, piece, isLast));
@@ -320,7 +357,19 @@ final class KeyedCopy extends TableCopy {
                 : worked ? Outcome.WORKED : Outcome.IDLE;
     }
 
+    private void loadOncePublished(MirroredTable table, long streamedThrough) {
+        if (loadAfter.isEmpty()) {
+            loadAfter = OptionalLong.of(streamedThrough);
+            resources.requests.tick();
+        } else if (streamedThrough > loadAfter.getAsLong()) {
+            Snapshot mirror = resources.published.atLastCommit();
+            loading = CompletableFuture.runAsync(() -> load(table, mirror), resources.environment.io());
+            hasUnrecordedKeys = false;
+        }
+    }
+
     private void give(MirroredTable table, Piece piece) {
+        hasUnrecordedKeys |= !recordsKeys;
         piece.forEach((index, bytes, offset, length) -> {
             boolean suspect = index >= piece.firstRecent || touched.get(piece.hashes[index] & filterMask);
             GivenKeys.State state = suspect ? given.stateOf(key.of(bytes, offset)) : GivenKeys.State.UNSEEN;
@@ -390,12 +439,13 @@ final class KeyedCopy extends TableCopy {
      * @param recentFrom the first transaction whose rows may have keys that {@link #touched} does not know
      * @param mayGoOn whether a further sweep can follow this one
      */
-    private record Reading(MirroredTable table, OptionalLong recentFrom, boolean onlyRecent, boolean mayGoOn) {}
+    private record Reading(
+            MirroredTable table, OptionalLong recentFrom, boolean onlyRecent, boolean recordsKeys, boolean mayGoOn) {}
 
     private void fill(Reading reading, OwnerSession.Visit visit, Piece piece, boolean isLast) {
         MirroredTable table = reading.table();
         OptionalLong recentFrom = reading.recentFrom();
-        boolean recordsKeys = !isLast || reading.mayGoOn();
+        boolean records = reading.recordsKeys() && (!isLast || reading.mayGoOn());
         var reader = new SourceTableReader(table);
         var rowKey = new RowKey(table.schema());
         GivenKeys.Recorder recorder = given.new Recorder(piece.number);
@@ -403,7 +453,7 @@ final class KeyedCopy extends TableCopy {
         Consumer<RowWriter> collect = row -> {
             ByteOutput bytes = rowKey.of(row.buffer(), 0);
             hashes.add(RowKey.hash(bytes));
-            if (recordsKeys) {
+            if (records) {
                 recorder.add(bytes);
             }
             piece.add(row);
@@ -421,7 +471,7 @@ final class KeyedCopy extends TableCopy {
             reader.read(visit, "%s AND %s".formatted(pages, recent), collect);
         }
         piece.hashes = hashes.build().toArray();
-        if (recordsKeys) {
+        if (records) {
             recorder.flush();
         }
     }

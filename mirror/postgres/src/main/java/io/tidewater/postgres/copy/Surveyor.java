@@ -52,7 +52,8 @@ final class Surveyor implements AutoCloseable {
     private static final String SIZES = """
             WITH locked AS MATERIALIZED (SELECT relation FROM pg_locks WHERE mode = 'AccessExclusiveLock' AND relation IS NOT NULL)
             SELECT oid::bigint, CASE WHEN oid IN (TABLE locked) OR reltoastrelid IN (TABLE locked) THEN relpages
-              ELSE (pg_relation_size(oid) + coalesce(pg_relation_size(nullif(reltoastrelid, 0)), 0)) / current_setting('block_size')::int END
+              ELSE (pg_relation_size(oid) + coalesce(pg_relation_size(nullif(reltoastrelid, 0)), 0)) / current_setting('block_size')::int END,
+              pg_stat_get_tuples_updated(oid) + pg_stat_get_tuples_deleted(oid) = 0
             FROM pg_class WHERE oid = ANY (?::bigint[]::oid[])""";
 
     /**
@@ -72,6 +73,15 @@ final class Surveyor implements AutoCloseable {
 
     /** @param patience for each lock, for which all other surveys wait too */
     record Terms(boolean keepsSnapshot, boolean mayUseStandby, Duration patience) {}
+
+    /** @param onlyGrows whether the statistics know of no update or delete */
+    record Size(long pages, boolean onlyGrows) {
+        static final Size EMPTY = new Size(0, true);
+
+        Size plus(Size other) {
+            return new Size(pages + other.pages, onlyGrows && other.onlyGrows);
+        }
+    }
 
     private record Request(SourceTable table, Terms terms, CompletableFuture<Survey> result) {}
 
@@ -102,12 +112,15 @@ final class Surveyor implements AutoCloseable {
         this.tablesPerSnapshot = tablesPerSnapshot;
     }
 
-    /** In pages, by the oid of a table or partition. It may lack some. */
-    CompletableFuture<Map<Long, Long>> sizes(List<Long> leaves) {
+    /** By the oid of a table or partition. It may lack some. */
+    CompletableFuture<Map<Long, Size>> sizes(List<Long> leaves) {
         return CompletableFuture.supplyAsync(
                 () -> {
-                    Map<Long, Long> sizes = new HashMap<>();
-                    link().query(SIZES, row -> Map.entry(row.getLong(1), row.getLong(2)), Longs.toArray(leaves))
+                    Map<Long, Size> sizes = new HashMap<>();
+                    link().query(
+                                    SIZES,
+                                    row -> Map.entry(row.getLong(1), new Size(row.getLong(2), row.getBoolean(3))),
+                                    Longs.toArray(leaves))
                             .forEach(size -> sizes.put(size.getKey(), size.getValue()));
                     return sizes;
                 },
@@ -327,17 +340,17 @@ final class Surveyor implements AutoCloseable {
     }
 
     /** Empty if the request has failed or was cancelled. */
-    private static Optional<List<Leaf>> leavesOf(Request request, SourceConnection link, boolean checksDescription) {
+    private static Optional<List<Leaf>> leavesOf(Request request, SourceConnection link, boolean isPrimary) {
         if (request.result().isDone()) {
             return Optional.empty();
         }
         try {
-            if (checksDescription) {
+            if (isPrimary) {
                 requireDescription(link, request.table());
             }
             return Optional.of(Leaf.of(link, request.table().leaves()));
         } catch (TableChanged | DatabaseException e) {
-            if (e instanceof DatabaseException failure && !failure.isLockFailure()) {
+            if (!isPrimary && e instanceof DatabaseException failure && !failure.isLockFailure()) {
                 throw e;
             }
             request.result().completeExceptionally(e);

@@ -1,6 +1,7 @@
 package io.tidewater.postgres.copy;
 
 import io.tidewater.postgres.connection.DatabaseException;
+import io.tidewater.postgres.copy.Surveyor.Size;
 import io.tidewater.postgres.schema.MirrorCatalog;
 import io.tidewater.postgres.schema.MirroredTable;
 import java.util.Comparator;
@@ -19,7 +20,11 @@ import org.jspecify.annotations.Nullable;
 
 /** The pending tables whose copies have not begun, smallest first. */
 final class Waitlist {
-    record Entry(int tableId, long pages) {}
+    record Entry(int tableId, Size size) {
+        long pages() {
+            return size.pages();
+        }
+    }
 
     private final MirrorCatalog catalog;
     private final Surveyor surveyor;
@@ -27,7 +32,7 @@ final class Waitlist {
     private final NavigableSet<Entry> entries =
             new TreeSet<>(Comparator.comparingLong(Entry::pages).thenComparingInt(Entry::tableId));
     private List<MirroredTable> unmeasured = List.of();
-    private @Nullable CompletableFuture<Map<Long, Long>> sizes;
+    private @Nullable CompletableFuture<Map<Long, Size>> sizes;
 
     private final Set<Integer> listed = new HashSet<>();
     private long listedRevision = -1;
@@ -60,7 +65,7 @@ final class Waitlist {
         if (!sizes.isDone()) {
             return false;
         }
-        CompletableFuture<Map<Long, Long>> done = sizes;
+        CompletableFuture<Map<Long, Size>> done = sizes;
         sizes = null;
         if (done.isCompletedExceptionally()
                 && done.exceptionNow() instanceof DatabaseException e
@@ -68,14 +73,14 @@ final class Waitlist {
             listedRevision = -1;
             return false;
         }
-        Map<Long, Long> pages = PageSweep.resultOf(done);
+        Map<Long, Size> found = PageSweep.resultOf(done);
         for (MirroredTable table : unmeasured) {
             entries.add(new Entry(
                     table.id(),
                     table.source().leaves().stream()
                             .filter(leaf -> table.lacking().isEmpty() || table.lacks(leaf))
-                            .mapToLong(leaf -> pages.getOrDefault(leaf, 0L))
-                            .sum()));
+                            .map(leaf -> found.getOrDefault(leaf, Size.EMPTY))
+                            .reduce(Size.EMPTY, Size::plus)));
             listed.add(table.id());
         }
         return true;

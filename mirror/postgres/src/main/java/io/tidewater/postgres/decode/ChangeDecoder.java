@@ -143,6 +143,9 @@ public final class ChangeDecoder {
                 }
             }
             if (isDiverted) {
+                if (operation != Operation.DELETE) {
+                    replacedValues.queued(table, row::toArray, true);
+                }
                 copier.change(table, startOfCommit, transaction, operation, row);
                 return true;
             }
@@ -160,6 +163,9 @@ public final class ChangeDecoder {
                     ? Optional.empty()
                     : sourceValues.complete(
                             table, new SourceValues.Logged(transaction, leaf, message, update), relations);
+            if (whole.isEmpty() && isDiverted && catalog.isHeld(table)) {
+                whole = waits.ifPatient(() -> replacedValues.completeHeld(table, leaf, update));
+            }
             if (whole.isPresent()) {
                 boolean moves = update.changesKey(table.schema());
                 return whole.get().length <= limit.bytes()
@@ -168,6 +174,9 @@ public final class ChangeDecoder {
             }
             if (!mayComplete(table, update)) {
                 return false;
+            }
+            if (isDiverted) {
+                replacedValues.queued(table, update::row, false);
             }
             boolean fits = isDiverted
                     ? copier.change(table, startOfCommit, transaction, update, () -> upcomingKeys(table))
@@ -373,8 +382,8 @@ public final class ChangeDecoder {
             isDiverted = copier.wouldLoseMuch() && copier.hold(table, OmittedValues.WHY_NEEDED);
             return true;
         }
-        waits.ifPatient(() -> replacedValues.note(table, router.leaf, update, () -> upcomingKeys(table)));
-        if (values.knows(table, update)) {
+        if (waits.ifPatient(() -> replacedValues.note(table, router.leaf, update, () -> upcomingKeys(table)))
+                .isPresent()) {
             return true;
         }
         try (RowScan scan = values.lookUp(table, update, upcomingKeys(table))) {

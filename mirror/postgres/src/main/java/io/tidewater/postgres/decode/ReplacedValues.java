@@ -2,12 +2,15 @@ package io.tidewater.postgres.decode;
 
 import io.tidewater.base.Environment;
 import io.tidewater.capture.table.PartialUpdate;
+import io.tidewater.capture.table.RowParts;
 import io.tidewater.postgres.audit.PresentRows;
 import io.tidewater.postgres.install.Receipts;
 import io.tidewater.postgres.read.OpenWriters;
 import io.tidewater.postgres.read.TrailingSnapshots;
 import io.tidewater.postgres.rows.OmittedValues;
+import io.tidewater.postgres.schema.MirrorCatalog;
 import io.tidewater.postgres.schema.MirroredTable;
+import io.tidewater.table.schema.TableSchema;
 import io.tidewater.table.schema.Value;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -16,13 +19,17 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Reads the large values that an update omits, and that a later one has replaced, at a {@linkplain TrailingSnapshots
  * snapshot from before both}. That costs the same whatever the table's size. A row that {@link OmittedValues} has not noted
- * is as that snapshot has it, if the snapshot sees every commit whose rows were not noted. It runs on capture's thread.
+ * is as that snapshot has it, if the snapshot sees every commit whose rows were not noted.
+ *
+ * <p>A held table's rows are noted only as its changes leave the queue, so they get a second note as they enter it. Otherwise
+ * steady edits would keep it held. It runs on capture's thread.
  */
 public final class ReplacedValues implements AutoCloseable {
     private static final int MAX_KEYS = 500;
@@ -44,8 +51,15 @@ public final class ReplacedValues implements AutoCloseable {
         /** The notes' start when the last was begun. */
         long begunFor = -1;
 
-        Proofs(MirroredTable table) {
+        /** For a held table, the number of its second notes, and the catalog's revision for which they hold. Else zero. */
+        final int series;
+
+        final long revision;
+
+        Proofs(MirroredTable table, int series, long revision) {
             this.table = table;
+            this.series = series;
+            this.revision = revision;
         }
     }
 
@@ -54,6 +68,9 @@ public final class ReplacedValues implements AutoCloseable {
     private final PresentRows source;
     private final OmittedValues notes;
     private final Receipts receipts;
+    private final MirrorCatalog catalog;
+    private int lastSeries;
+    private final LongAdder reads = new LongAdder();
 
     /** By oid. */
     private final Map<Long, Proofs> proofs = new HashMap<>();
@@ -63,7 +80,9 @@ public final class ReplacedValues implements AutoCloseable {
             TrailingSnapshots snapshots,
             PresentRows source,
             OmittedValues notes,
-            Receipts receipts) {
+            Receipts receipts,
+            MirrorCatalog catalog) {
+        this.catalog = catalog;
         this.environment = environment;
         this.snapshots = snapshots;
         this.source = source;
@@ -76,34 +95,76 @@ public final class ReplacedValues implements AutoCloseable {
     }
 
     /**
-     * Notes the update's former row if it can, for an open table that is tracked.
+     * Notes the update's former row, for an open table that is tracked. Empty if it cannot.
      *
      * @param upcoming the former keys of updates that will soon need the same
      */
-    void note(MirroredTable table, long leaf, PartialUpdate update, Supplier<List<byte[]>> upcoming) {
-        if (table.isPartial() || !PresentRows.canRead(table)) {
-            return;
-        }
-        Optional<Proof> proof = proofFor(table);
-        snapshots
-                .use(snapshot -> proof.filter(it -> snapshot.takenNanos() - it.nanos() >= 0)
-                        .flatMap(_ -> {
-                            List<List<Value>> keys = notes.unknownKeys(table.schema(), update, upcoming.get());
-                            return source.read(
-                                    table,
-                                    leaf,
-                                    keys.subList(0, Math.min(keys.size(), MAX_KEYS)),
-                                    Optional.of(snapshot.name()));
-                        }))
-                .ifPresent(
-                        found -> found.rows().values().forEach(row -> notes.noteFormer(table.schema(), row.bytes())));
+    Optional<PartialUpdate> note(
+            MirroredTable table, long leaf, PartialUpdate update, Supplier<List<byte[]>> upcoming) {
+        read(table, leaf, () -> notes.unknownKeys(table.schema(), update, upcoming.get()))
+                .forEach(row -> notes.noteFormer(table.schema(), row));
+        return Optional.of(update).filter(_ -> notes.knows(table, update));
     }
 
-    /** The oldest that reaches as far as the notes go back. DDL may have brought rows that no earlier one covers. */
+    /** The whole new row of a held table, if it can be had without the mirror. */
+    Optional<byte[]> completeHeld(MirroredTable table, long leaf, PartialUpdate update) {
+        TableSchema schema = table.schema();
+        Proofs own = proofsOf(table);
+        Optional<byte[]> former = notes.queued(own.series, schema, update.formerKey())
+                .or(() -> read(table, leaf, () -> List.of(RowParts.key(schema, update.formerKey(), 0))).stream()
+                        .findFirst())
+                .filter(row -> row.length > 0);
+        return former.map(row -> update.completedFrom(schema, RowParts.values(schema, row, 0)));
+    }
+
+    /**
+     * Must be told of every row that enters a held table's queue.
+     *
+     * @param isWhole false if it lacks values
+     */
+    void queued(MirroredTable table, Supplier<byte[]> row, boolean isWhole) {
+        Proofs own = proofs.get(table.source().oid());
+        if (own != null && own.series > 0 && own.revision == catalog.revision()) {
+            notes.noteQueued(own.series, table.schema(), row.get(), isWhole);
+        }
+    }
+
+    private List<byte[]> read(MirroredTable table, long leaf, Supplier<List<List<Value>>> wanted) {
+        if (table.isPartial() || !PresentRows.canRead(table)) {
+            return List.of();
+        }
+        Optional<Proof> proof = proofFor(table);
+        return snapshots
+                .use(snapshot -> proof.filter(it -> snapshot.takenNanos() - it.nanos() >= 0)
+                        .flatMap(_ -> source.read(
+                                table,
+                                leaf,
+                                wanted.get().stream().limit(MAX_KEYS).toList(),
+                                Optional.of(snapshot.name()))))
+                .stream()
+                .flatMap(found -> {
+                    reads.increment();
+                    return found.rows().values().stream();
+                })
+                .map(PresentRows.Row::bytes)
+                .toList();
+    }
+
+    /** DDL may have brought rows that no earlier proof covers, and a hold begins and ends with a new revision. */
     @SuppressWarnings("ReferenceEquality") // A table is one object until it changes.
+    private Proofs proofsOf(MirroredTable table) {
+        boolean isHeld = catalog.isHeld(table);
+        long revision = isHeld ? catalog.revision() : 0;
+        return proofs.compute(
+                table.source().oid(),
+                (_, known) -> known != null && known.table == table && known.revision == revision
+                        ? known
+                        : new Proofs(table, isHeld ? ++lastSeries : 0, revision));
+    }
+
+    /** The oldest that reaches as far as the notes go back. */
     private Optional<Proof> proofFor(MirroredTable table) {
-        Proofs own = proofs.compute(
-                table.source().oid(), (_, known) -> known != null && known.table == table ? known : new Proofs(table));
+        Proofs own = proofsOf(table);
         own.made.removeIf(proof -> proof.position() < notes.completeAfter());
         int polls = 0;
         if (own.waiting == null && own.begunFor != notes.completeAfter()) {
@@ -125,6 +186,11 @@ public final class ReplacedValues implements AutoCloseable {
         return own.made.stream()
                 .filter(proof -> proof.position() >= notes.completeAfter())
                 .findFirst();
+    }
+
+    /** Any thread may ask. */
+    public long reads() {
+        return reads.sum();
     }
 
     @Override

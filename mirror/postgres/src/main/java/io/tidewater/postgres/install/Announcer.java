@@ -48,7 +48,7 @@ public final class Announcer {
     private static final String JOIN = """
             SELECT id FROM unnest(?::bigint[]) id WHERE CASE
               WHEN clock_timestamp() > statement_timestamp() + '100 ms' THEN false
-              WHEN set_config('lock_timeout', '1ms', true) IS NOT NULL AND @mirror@.announce(id::oid)::text = '' THEN @mirror@.is_published(id::oid) END""";
+              WHEN set_config('lock_timeout', '1ms', true) IS NOT NULL THEN @mirror@.announce(id::oid)::text = '' END""";
 
     private static final Logger LOG = LoggerFactory.getLogger(Announcer.class);
 
@@ -122,6 +122,7 @@ public final class Announcer {
                 break;
             }
             plain.removeAll(joined);
+            joined.removeAll(newcomers(joined)); // Another transaction had locked the publication.
             rest.removeAll(joined);
         }
         return rest;

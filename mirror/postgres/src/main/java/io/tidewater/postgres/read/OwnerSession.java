@@ -212,10 +212,10 @@ public final class OwnerSession implements AutoCloseable {
                             access.lock()));
             if (lent.isPresent()
                     && !link.oneVerbatim(
-                            "SELECT to_regprocedure('%s(text)') = %d::oid"
-                                    .formatted(lent.get().name(), lent.get().oid()),
+                            "SELECT to_regprocedure('%s(text)') = %d::oid AND NOT EXISTS (SELECT FROM pg_proc WHERE oid = %2$d::oid AND (proowner <> %3$s::regrole OR NOT prosecdef))"
+                                    .formatted(lent.get().name(), lent.get().oid(), Quoting.literal(access.owner())),
                             row -> row.getBoolean(1))) {
-                throw standby.orElseThrow().lose("The primary's session that lent it a function has ended.");
+                throw standby.orElseThrow().lose("The function that the primary lent it is gone or altered.");
             }
             if (!link.oneVerbatim(
                     "SELECT to_regclass(%s) = %d::oid AND pg_relation_filenode(%2$d::oid) = %d::oid AND (SELECT relowner = %s::regrole FROM pg_class WHERE oid = %2$d::oid)"

@@ -128,6 +128,20 @@ public final class OmittedValues implements AutoCloseable {
                         .array());
     }
 
+    /** Notes a row that waits in a held table's queue, apart from all other notes. One that is not whole counts as empty. */
+    public void noteQueued(int series, TableSchema table, byte[] row, boolean isWhole) {
+        recent.put(queuedEntry(series, table, row), isWhole ? row : new byte[0]);
+    }
+
+    /** The last that {@link #noteQueued} got under this row's key. */
+    public Optional<byte[]> queued(int series, TableSchema table, byte[] row) {
+        return recent.get(queuedEntry(series, table, row));
+    }
+
+    private byte[] queuedEntry(int series, TableSchema table, byte[] row) {
+        return Bytes.concat(Ints.toByteArray(-series), entry(table, RowParts.key(table, row, 0)));
+    }
+
     void committed(long position) {
         lastCommit = position;
         recent.committed(position);

@@ -4,8 +4,10 @@ import io.tidewater.base.Environment;
 import io.tidewater.postgres.schema.MirroredTable;
 import io.tidewater.scan.snapshot.Snapshot;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiFunction;
+import java.util.function.Supplier;
 
 /**
  * Bounds how long the stream waits for rows of the mirror. A scan that ends in time is part of the commit that needed it.
@@ -58,12 +60,11 @@ public final class StreamWaits {
     }
 
     /** Does work that counts against this commit's patience, unless none is left. */
-    public void ifPatient(Runnable work) {
-        if (waitedNanos < patience.toNanos()) {
-            long start = environment.nanoTime();
-            work.run();
-            waitedNanos += environment.nanoTime() - start;
-        }
+    public <T> Optional<T> ifPatient(Supplier<Optional<T>> work) {
+        long start = environment.nanoTime();
+        Optional<T> result = waitedNanos < patience.toNanos() ? work.get() : Optional.empty();
+        waitedNanos += environment.nanoTime() - start;
+        return result;
     }
 
     /** Takes the scan as far as this commit's patience goes. */
