@@ -53,8 +53,6 @@ public final class Gauges {
     public static final String PID = "process_id";
     /** Every node: CPU time of its process, and of those that it has started. */
     public static final String CPU_SECONDS = "process_cpu_seconds_total";
-    /** Query node: the part of that which its process for shares of large scans has used. */
-    public static final String SHARE_CPU_SECONDS = "share_cpu_seconds_total";
     /** Every node: resident memory of the same processes, native memory included. */
     public static final String RESIDENT_BYTES = "process_resident_bytes";
     /** Every node: see {@link DiskWatch}. */

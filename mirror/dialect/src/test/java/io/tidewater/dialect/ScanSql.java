@@ -78,6 +78,8 @@ record ScanSql(Relation.Table table) {
                 or.terms().stream()
                         .map(term -> " OR " + condition(term))
                         .collect(Collectors.joining("", "(false", ")"));
+            case Filter.Ranges _ -> throw new IllegalArgumentException("No translation gives " + filter);
+
             case Filter.IsNull(int id) -> "f" + id + " IS NULL";
             case Filter.In(int id, List<Value> values) -> physical(id) + " IN " + list(id, values);
             case Filter.NotIn(int id, List<Value> values) -> physical(id) + " NOT IN " + list(id, values);

@@ -60,12 +60,6 @@ public record EngineLimits(
         return heavyBytes() + workerQuickBytes() + 2 * stringBytes();
     }
 
-    /** For a worker that is sent only shares. It has folders of its own, and no threads for DuckDB. */
-    public EngineLimits ofShareWorker() {
-        Path spill = spillDirectory.resolveSibling("shares").resolve(spillDirectory.getFileName());
-        return new EngineLimits(quickQueries, quickTime, heavyQueries, heavyTime, 1, 0, memoryBytes, spill, 0, 0, 0);
-    }
-
     public static EngineLimits of(NodeContext context) {
         int cores = Runtime.getRuntime().availableProcessors();
         long heap = Runtime.getRuntime().maxMemory();

@@ -132,16 +132,13 @@ public final class QueryEngine implements AutoCloseable {
 
     /** Works until the first rows are known. */
     public Answer run(Job job, RunningQuery query) {
-        return run(job, query, () -> null, Spreading.NONE);
+        return run(job, query, () -> null);
     }
 
     /** @param first may compute the rows without DuckDB. They are reused like any others. */
-    public Answer run(Job job, RunningQuery query, Supplier<@Nullable HeldRows> first, Spreading spreading) {
+    public Answer run(Job job, RunningQuery query, Supplier<@Nullable HeldRows> first) {
         return deliver(
-                results.get(
-                        job,
-                        query,
-                        () -> Objects.requireNonNullElseGet(first.get(), () -> compute(job, query, spreading))),
+                results.get(job, query, () -> Objects.requireNonNullElseGet(first.get(), () -> compute(job, query))),
                 query);
     }
 
@@ -150,23 +147,10 @@ public final class QueryEngine implements AutoCloseable {
         return rows.open(unsent.reserve(query.tenant(), rows.bytes()));
     }
 
-    /** Admits long work that computes a few rows without DuckDB. */
-    public HeldRows runInJava(RunningQuery query, List<Slot> slots, Supplier<CompiledQuery.Result> rows) {
-        heavyRuns.increment();
-        query.noteSlow();
-        return lastTurn(query, () -> JavaAnswer.held(slots, query.elsewhere(rows)));
-    }
-
-    /** Runs a part of a spread query in the heavy lane. That of a long query takes a long query's place at once. */
-    public Answer runPart(Job job, RunningQuery part, boolean isLong) {
-        Outcome outcome = inHeavyLane(job.call(), Suppliers.memoize(job.scans()::get), part, isLong);
-        return deliver(outcome, part);
-    }
-
     /** Admits a query that waits for its parts. It holds no place that they, or another node's, could be waiting for. */
-    public <T> T whileSpread(RunningQuery query, boolean isLong, Supplier<T> parts) {
+    public <T> T whileSpread(RunningQuery query, Supplier<T> parts) {
         query.noteSlow();
-        return admission.whileSpread(query, isLong, parts);
+        return query.whileSpread(parts);
     }
 
     /** Rows that Java has computed, unless there is no room to keep them for the client. */
@@ -228,30 +212,21 @@ public final class QueryEngine implements AutoCloseable {
         workers.close();
     }
 
-    private Outcome compute(Job job, RunningQuery query, Spreading spreading) {
-        if (spreading.isExpected()) {
-            return compute(spreading.spread().orElse(job), query, Spreading.NONE);
-        }
+    private Outcome compute(Job job, RunningQuery query) {
         Job.Call call = job.call();
         Supplier<List<Scan>> scans = Suppliers.memoize(job.scans()::get);
         Outcome outcome = admission.trial(Stage.QUICK, query, () -> tryQuickly(call, scans.get(), query));
-        if (outcome != null) {
-            return outcome;
-        }
-        return spreading
-                .spread()
-                .map(rest -> compute(rest, query, Spreading.NONE))
-                .orElseGet(() -> inHeavyLane(call, scans, query, false));
+        return outcome != null ? outcome : inHeavyLane(call, scans, query);
     }
 
-    private Outcome inHeavyLane(Job.Call call, Supplier<List<Scan>> scans, RunningQuery query, boolean isLong) {
+    private Outcome inHeavyLane(Job.Call call, Supplier<List<Scan>> scans, RunningQuery query) {
         heavyRuns.increment();
         query.noteSlow();
         Supplier<Outcome> inHeavyLane =
                 () -> Objects.requireNonNull(workers.run(Order.RUN_HEAVY, call, scans.get(), query));
         for (int restarts = 0; ; restarts++) {
             try {
-                Outcome outcome = isLong ? null : admission.trial(Stage.HEAVY, query, inHeavyLane);
+                Outcome outcome = admission.trial(Stage.HEAVY, query, inHeavyLane);
                 return outcome != null ? outcome : admission.turn(Stage.LONG, query, inHeavyLane);
             } catch (RunningQuery.Halted e) {
                 if (restarts == MAX_RESTARTS) {

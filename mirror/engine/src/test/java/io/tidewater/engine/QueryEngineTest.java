@@ -30,14 +30,9 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
-import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
@@ -365,43 +360,6 @@ class QueryEngineTest {
                 .hasMessage("cancelled");
 
         assertThat(metrics.gauges()).as("before that has ended the worker").containsEntry(Gauges.WORKER_PID, worker);
-    }
-
-    @Test
-    void thePartsOfLongQueriesWaitForEachOtherAndLeaveTheHeavyPlacesFree() {
-        var endless = new Job(
-                new Job.Call(
-                        new DuckQuery("SELECT max(hash(i)) FROM range(1000000000000000) t(i)", List.of()), List.of()),
-                List::of,
-                null);
-        var unwanted = new AtomicBoolean();
-        Set<RunningQuery.Stage> stages = ConcurrentHashMap.newKeySet();
-        List<RunningQuery> parts = new CopyOnWriteArrayList<>();
-        Cancellation watch = () -> {
-            parts.forEach(part -> stages.add(part.stage()));
-            if (unwanted.get()) {
-                throw new CancellationException();
-            }
-        };
-        try (ExecutorService threads = Executors.newCachedThreadPool()) {
-            for (int i = 0; i < 2; i++) {
-                var part = new RunningQuery("bo", watch);
-                parts.add(part);
-                var _ = threads.submit(() -> engine.runPart(endless, part, true));
-            }
-            try {
-                Eventually.until(
-                        "one part runs and the other waits",
-                        () -> parts.stream()
-                                .map(RunningQuery::stage)
-                                .toList()
-                                .containsAll(List.of(RunningQuery.Stage.LONG, RunningQuery.Stage.QUEUED)));
-            } finally {
-                unwanted.set(true);
-            }
-        }
-
-        assertThat(stages).doesNotContain(RunningQuery.Stage.QUICK, RunningQuery.Stage.HEAVY);
     }
 
     private long spilledBytes() {

@@ -2,14 +2,18 @@ package io.tidewater.dialect;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Multiset;
 import com.google.common.collect.TreeMultiset;
+import io.tidewater.dialect.divide.Division;
+import io.tidewater.dialect.divide.Divisions;
 import io.tidewater.dialect.plan.Slot;
 import io.tidewater.dialect.type.SqlType;
 import io.tidewater.dialect.value.ValueText;
 import io.tidewater.executor.expression.NotCompilable;
 import io.tidewater.executor.operator.CompiledQuery;
+import io.tidewater.executor.operator.SharedRun;
 import io.tidewater.executor.operator.Streams;
 import io.tidewater.executor.operator.TooLarge;
 import io.tidewater.executor.vector.Representation;
@@ -26,10 +30,15 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.ZoneId;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiFunction;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 
@@ -46,6 +55,8 @@ final class JavaMirror extends DuckDbMirror {
     private Schedule schedule;
     private int runs;
     private int streamedRuns;
+    private int nodes;
+    private int spreadRuns;
 
     JavaMirror(Connection postgres) throws SQLException {
         this(postgres, null);
@@ -59,6 +70,15 @@ final class JavaMirror extends DuckDbMirror {
 
     void follow(Schedule next) {
         schedule = next;
+    }
+
+    /** From now on, so many nodes compute a step of each query that has a division. With zero, none is spread. */
+    void spreadOver(int count) {
+        nodes = count;
+    }
+
+    int spreadRuns() {
+        return spreadRuns;
     }
 
     int runsLeftToDuckDb() {
@@ -79,7 +99,10 @@ final class JavaMirror extends DuckDbMirror {
         runs++;
         CompiledQuery.Result result;
         try {
-            result = inJava(CompiledQuery.of(translation), binding, index -> scan(translation, binding, index, scans));
+            CompiledQuery query = CompiledQuery.of(translation);
+            IntFunction<List<Object[]>> stored = index -> stored(translation, binding, index, scans);
+            result = spread(query, translation, binding, stored)
+                    .orElseGet(() -> inJava(query, binding, index -> scan(translation, index, stored.apply(index))));
         } catch (NotCompilable | TooLarge e) {
             leftToDuckDb.add(e.toString());
             return super.run(translation, binding, zone, scans);
@@ -113,7 +136,61 @@ final class JavaMirror extends DuckDbMirror {
         return query.run(binding.evaluator(), streams, schedule.helpers(), MAX_ROWS, () -> {});
     }
 
-    private Scan scan(Translation translation, Binding binding, int index, ScanSql.Form form) {
+    private Optional<CompiledQuery.Result> spread(
+            CompiledQuery query, Translation translation, Binding binding, IntFunction<List<Object[]>> stored) {
+        if (nodes == 0 || translation.isVolatile()) {
+            return Optional.empty();
+        }
+        var divisions = new Divisions(
+                translation,
+                query.foldingSteps(),
+                scan -> Iterables.getFirst(scan.table().primaryKey(), -1));
+        if (divisions.all().isEmpty()) {
+            return Optional.empty();
+        }
+        spreadRuns++;
+        Division division = divisions.all().get(runs % divisions.all().size());
+        List<List<Object[]>> rows =
+                IntStream.range(0, binding.scans().size()).mapToObj(stored).toList();
+        BiFunction<BitSet, Integer, SharedRun> open = (opened, node) -> {
+            List<Scan> scans = translation.scans().stream()
+                    .map(scan -> opened.get(scan.index())
+                            ? scan(translation, scan.index(), share(rows.get(scan.index()), scan, division, node))
+                            : new GivenScan(List.of()))
+                    .toList();
+            Streams streams = query.streams(scans::get, _ -> runs % 4 > 0);
+            return query.share(binding.evaluator(), streams, schedule.helpers(), MAX_ROWS, () -> {});
+        };
+        int step = division.step();
+        List<byte[]> states = IntStream.range(0, nodes)
+                .mapToObj(node ->
+                        open.apply(divisions.scansOf(step, List.of()), node).stateOf(step, division.apart()))
+                .toList();
+        SharedRun merging = open.apply(new BitSet(), -1);
+        merging.give(step, states.subList(1, nodes));
+        SharedRun rest = open.apply(divisions.scansOfRest(List.of(step)), -1);
+        rest.give(step, List.of(states.getFirst(), merging.stateOf(step, Set.of())));
+        return Optional.of(rest.result());
+    }
+
+    /** Any way to deal the values serves, and any way to deal the rows if the query does not read those. A node of -1 has all. */
+    private List<Object[]> share(List<Object[]> rows, ScanPlan scan, Division division, int node) {
+        Integer columnId = division.ranged().get(scan.index());
+        if (columnId == null || node < 0) {
+            return rows;
+        }
+        int place = Iterables.indexOf(scan.outputs(), output -> output.column().id() == columnId);
+        return IntStream.range(0, rows.size())
+                .filter(row -> switch (place < 0 ? (Object) row : rows.get(row)[place]) {
+                    case null -> false;
+                    case Number number -> Math.floorMod(number.longValue() / 3, nodes) == node;
+                    case Object bytes -> Math.floorMod(Arrays.hashCode((byte[]) bytes), nodes) == node;
+                })
+                .mapToObj(rows::get)
+                .toList();
+    }
+
+    private List<Object[]> stored(Translation translation, Binding binding, int index, ScanSql.Form form) {
         List<ScanPlan.Output> outputs = translation.scans().get(index).outputs();
         List<Object[]> rows = new ArrayList<>();
         try (Statement statement = duck.createStatement();
@@ -129,6 +206,11 @@ final class JavaMirror extends DuckDbMirror {
         } catch (SQLException e) {
             throw new IllegalStateException(e);
         }
+        return rows;
+    }
+
+    private Scan scan(Translation translation, int index, List<Object[]> rows) {
+        List<ScanPlan.Output> outputs = translation.scans().get(index).outputs();
         List<List<Object[]>> parts = Lists.partition(rows, BATCH_ROWS);
         List<List<ColumnVector>> columns = new ArrayList<>();
         for (ScanPlan.Output output : outputs) {

@@ -28,7 +28,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Drawn groupings and top-Ns, which take their largest table in dozens of blocks on several threads, get PostgreSQL's answers. */
+/** Drawn groupings and top-Ns, which take their largest table in dozens of blocks on several threads or nodes, get PostgreSQL's answers. */
 @Slow
 class StreamingDifferentialTest {
     private static final long SEED = Long.getLong("streaming.seed", 1);
@@ -296,6 +296,21 @@ class StreamingDifferentialTest {
             assertStreamedAlike(queries, expected, Schedule.drawn(SEED + i));
         }
         assertStreamedAlike(queries, expected, ON_THREADS);
+        assertSpreadAlike(queries, expected, 3);
+        assertSpreadAlike(queries, expected, 8);
+    }
+
+    private static void assertSpreadAlike(List<Probe> queries, Map<Probe, Answer> expected, int nodes) {
+        mirror.follow(Schedule.drawn(SEED));
+        mirror.spreadOver(nodes);
+        int before = mirror.spreadRuns();
+        Verdicts verdicts = Verdicts.of(queries, expected::get, query -> mirror.answer(query, ZoneId.of(ZONE)), 0);
+        mirror.spreadOver(0);
+
+        assertThat(verdicts.wrong()).isEmpty();
+        assertThat(verdicts.same()).as("%s", verdicts.failedAlike()).isEqualTo(queries.size());
+        assertThat(mirror.spreadRuns() - before).isGreaterThan(queries.size() / 2);
+        assertThat(mirror.runsLeftToDuckDb()).isZero();
     }
 
     private static void assertStreamedAlike(List<Probe> queries, Map<Probe, Answer> expected, Schedule schedule) {

@@ -5,6 +5,7 @@ import io.tidewater.scan.Cancellation;
 import io.tidewater.scan.ReadException;
 import io.tidewater.scan.Scan;
 import io.tidewater.scan.ScanRequest;
+import io.tidewater.scan.share.ScanSizes;
 import io.tidewater.scan.snapshot.MirrorSnapshot;
 import io.tidewater.scan.snapshot.Snapshot;
 import io.tidewater.scan.snapshot.Stamp;
@@ -88,6 +89,11 @@ record GuardedSnapshot(MirrorSnapshot snapshot, Map<Integer, String> staleSource
     @Override
     public Object definition(int tableId, Set<Integer> columnIds) {
         return snapshot.definition(tableId, columnIds);
+    }
+
+    @Override
+    public Optional<ScanSizes> sizes(List<ScanRequest> requests, Cancellation cancellation) {
+        return snapshot.sizes(requests, cancellation.and(guard));
     }
 
     @Override

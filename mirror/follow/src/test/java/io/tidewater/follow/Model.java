@@ -126,6 +126,14 @@ public final class Model {
         Function<Value, Integer> versus = other -> ValueOrder.of(column.type()).compare(value, other);
         return switch (condition) {
             case Filter.IsNull _ -> false;
+            case Filter.Ranges ranges ->
+                ranges.startsInside()
+                        == (ranges.edges().stream()
+                                                .filter(edge -> versus.apply(edge) >= 0)
+                                                .count()
+                                        % 2
+                                == 0);
+
             case Filter.In in -> in.values().stream().anyMatch(other -> versus.apply(other) == 0);
             case Filter.NotIn notIn -> notIn.values().stream().noneMatch(other -> versus.apply(other) == 0);
             case Filter.Range(int _, Filter.Bound lower, Filter.Bound upper) ->

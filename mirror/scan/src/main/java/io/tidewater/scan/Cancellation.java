@@ -26,6 +26,11 @@ public interface Cancellation {
     /** Says that the work holds so much more heap in large decoded columns, or less. It throws if there is no room. */
     default void holdColumns(long moreBytes) {}
 
+    /** Of the rows in the files that the statement scans, about the share that this node is dealt. */
+    default double shareOfRows() {
+        return 1;
+    }
+
     /** With one more reason to stop. */
     default Cancellation and(Cancellation other) {
         Cancellation first = this;
@@ -45,6 +50,11 @@ public interface Cancellation {
             @Override
             public void waitFor(Runnable wait) {
                 first.waitFor(() -> other.waitFor(wait));
+            }
+
+            @Override
+            public double shareOfRows() {
+                return first.shareOfRows() * other.shareOfRows();
             }
 
             @Override

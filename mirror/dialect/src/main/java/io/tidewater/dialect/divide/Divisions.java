@@ -1,32 +1,41 @@
 package io.tidewater.dialect.divide;
 
+import com.google.common.collect.Sets;
 import com.google.common.collect.Streams;
-import io.tidewater.dialect.CatalogFunction;
+import io.tidewater.dialect.ScanPlan;
+import io.tidewater.dialect.Translation;
+import io.tidewater.dialect.analysis.scope.Sequence;
 import io.tidewater.dialect.plan.Barrier;
 import io.tidewater.dialect.plan.CommonTable;
-import io.tidewater.dialect.plan.Core;
 import io.tidewater.dialect.plan.Expr;
 import io.tidewater.dialect.plan.Plan;
 import io.tidewater.dialect.plan.Plan.Projection;
+import io.tidewater.dialect.plan.Slot;
 import io.tidewater.dialect.type.Kind;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.ToIntFunction;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
- * Finds the ways to compute a query in parts.
+ * Finds the ways to compute a query's groupings and top-Ns in parts.
  *
  * <p>A step is <b>divided</b> if its rows are those that it has in each part, put together. A scan is, and so is what only filters,
- * computes or joins divided rows, or groups them by the values that they are divided by. The first step that does more is cut: each part
- * gives partial aggregates or its top rows, and the rest merges them.
+ * computes or joins divided rows, or groups them by the values that they are divided by.
  */
 public final class Divisions {
-    /** Translating more would take longer than choosing among them can save. */
-    private static final int MOST = 24;
-
     /** The types whose stored values are equal only if they are the same, and can be divided at any number or string of bytes. */
     private static final Set<Kind> RANGED = Set.of(
             Kind.INT2,
@@ -40,84 +49,146 @@ public final class Divisions {
             Kind.VARCHAR,
             Kind.BYTEA);
 
-    /**
-     * How a step is divided.
-     *
-     * @param by rows that agree in these values are in the same part. None if the step no longer has them all.
-     * @param summarized whether its rows come from groups or windows, so that a condition on them may leave few
-     */
-    private record Divided(Basis basis, List<Expr> by, boolean summarized) {
+    /** @param by rows that agree in these values are in the same part. None if the step no longer has them all. */
+    private record Divided(Plan.Scan scan, List<Expr> by) {
         boolean keepsTogether(List<Expr> values) {
             return !by.isEmpty() && values.containsAll(by);
         }
 
-        Divided through(List<Projection> outputs, boolean summarizes) {
+        Divided through(List<Projection> outputs) {
             List<Expr> slots = by.stream()
                     .flatMap(value -> outputs.stream()
                             .filter(output -> output.value().equals(value))
                             .limit(1))
                     .<Expr>map(Projection::slot)
                     .toList();
-            return new Divided(basis, slots.size() == by.size() ? slots : List.of(), summarized || summarizes);
+            return new Divided(scan, slots.size() == by.size() ? slots : List.of());
         }
     }
 
-    private final Plan.Select query;
-    private final String tableName;
-    private final Optional<Basis.Hashes> hashed;
+    private final Translation query;
+    private final List<Plan> steps;
+    private final ToIntFunction<ScanPlan> keyColumn;
     private final IdentityHashMap<Plan, List<Divided>> visited = new IdentityHashMap<>();
-    private final List<Division> found = new ArrayList<>();
-
-    /** @param hashed the one basis to follow, whose step has its condition already. Otherwise each scan is tried. */
-    private Divisions(Plan.Select query, String tableName, Optional<Basis.Hashes> hashed) {
-        this.query = query;
-        this.tableName = tableName;
-        this.hashed = hashed;
-    }
+    private final List<Division> all = new ArrayList<>();
 
     /**
-     * By ranges of a table's key. Of two that cut the same rows, the one that leaves less to the rest comes first.
-     *
      * @param query has no volatile function
-     * @param tableName for the parts' rows
+     * @param steps groupings and top-Ns of its narrowed plan, which are numbered by this list
+     * @param keyColumn gives the id of the first column of a table's key, or of its row ids
      */
-    public static List<Division> byRanges(Plan.Select query, String tableName) {
-        return new Divisions(query, tableName, Optional.empty()).find();
+    public Divisions(Translation query, List<Plan> steps, ToIntFunction<ScanPlan> keyColumn) {
+        this.query = query;
+        this.steps = steps;
+        this.keyColumn = keyColumn;
+        if (query.narrowed().commonTables().stream().noneMatch(CommonTable::isRecursive)) {
+            for (int step = 0; step < steps.size(); step++) {
+                find(step);
+            }
+        }
     }
 
-    /** The same by hashes, for the groupings and windows of a single table. */
-    public static List<Division> byHashes(Plan.Select query, String tableName) {
-        return Steps.of(query).stream()
-                .flatMap(step -> HashedSteps.of(step).stream().flatMap(hashed -> {
-                    // The copy's steps are new, and only its condition tells which of them stands for this one.
-                    Plan.Select copy = Division.replaced(query, step, hashed.step());
-                    Expr condition = HashShare.condition(hashed.values());
-                    return Steps.of(copy).stream()
-                            .filter(each -> each.expressions().contains(condition))
-                            .map(each -> new Basis.Hashes(each, hashed.values()))
-                            .flatMap(basis -> new Divisions(copy, tableName, Optional.of(basis)).find().stream())
-                            .filter(division ->
-                                    Steps.parts(Steps.of(division.rest())).noneMatch(condition::equals));
-                }))
-                .limit(MOST)
+    /** In the order of their steps. */
+    public List<Division> all() {
+        return Collections.unmodifiableList(all);
+    }
+
+    /** The scans that a step reads, if the rows of some others are given. */
+    public BitSet scansOf(int step, Collection<Integer> given) {
+        return scansBelow(steps.get(step), given);
+    }
+
+    /** The same for the whole query. */
+    public BitSet scansOfRest(Collection<Integer> given) {
+        return scansBelow(query.narrowed(), given);
+    }
+
+    /** Whether one step is among those that another reads. */
+    @SuppressWarnings("ReferenceEquality") // A step that stands in several places is one object.
+    public boolean reads(int step, int other) {
+        return step != other && Steps.of(steps.get(step)).stream().anyMatch(below -> below == steps.get(other));
+    }
+
+    private BitSet scansBelow(Plan top, Collection<Integer> given) {
+        Set<Plan> seen = Sets.newIdentityHashSet();
+        given.forEach(step -> seen.add(steps.get(step)));
+        var scans = new BitSet();
+        for (var open = new ArrayDeque<>(List.of(top)); !open.isEmpty(); ) {
+            Plan step = open.pop();
+            if (step instanceof Plan.Scan scan) {
+                scansOf(scan).forEach(planned -> scans.set(planned.index()));
+            } else if (seen.add(step)) {
+                open.addAll(Steps.readBy(step));
+            } else if (step instanceof Plan.Select select) {
+                // Its order and its outputs are still computed from the rows that are given.
+                open.addAll(Steps.subqueries(Steps.afterFilter(select)));
+            }
+        }
+        return scans;
+    }
+
+    private Stream<ScanPlan> scansOf(Plan.Scan step) {
+        return query.scans().stream().filter(scan -> scan.step().slots().equals(step.slots()));
+    }
+
+    private void find(int number) {
+        Plan step = steps.get(number);
+        if (Steps.parts(Steps.of(step)).anyMatch(Sequence::isPlace)) {
+            return;
+        }
+        for (Divided way : each(step, step.inputs().getFirst(), Optional::of)) {
+            List<ScanPlan> planned = scansOf(way.scan).toList();
+            if (planned.size() == 1) {
+                all.add(division(number, planned.getFirst()));
+            }
+        }
+    }
+
+    /** A row that matters only if it has a partner in the divided scan matters only to the part with that partner. */
+    private Division division(int step, ScanPlan divided) {
+        int key = keyColumn.applyAsInt(divided);
+        Map<Integer, Integer> ranged = new HashMap<>(Map.of(divided.index(), key));
+        scansOf(step, List.of()).stream()
+                .mapToObj(query.scans()::get)
+                .forEach(scan -> scan.semiJoins().stream()
+                        .filter(join -> join.otherScan() == divided.index() && join.otherColumnId() == key)
+                        .filter(join -> familyOf(scan, join.columnId()).equals(familyOf(divided, key)))
+                        .max(Comparator.comparing(join -> join.columnId() == keyColumn.applyAsInt(scan)))
+                        .ifPresent(join -> ranged.putIfAbsent(scan.index(), join.columnId())));
+        return new Division(
+                step,
+                divided.index(),
+                Map.copyOf(ranged),
+                ranged.entrySet().stream()
+                        .flatMap(each -> slotsOf(query.scans().get(each.getKey()), each.getValue()))
+                        .collect(Collectors.toUnmodifiableSet()));
+    }
+
+    private static Stream<Slot> slotsOf(ScanPlan scan, int columnId) {
+        return scan.step().slots().stream()
+                .filter(slot -> scan.step().column(slot).id() == columnId);
+    }
+
+    /** Equal for columns whose values are stored alike. */
+    private static List<Kind> familyOf(ScanPlan scan, int columnId) {
+        return slotsOf(scan, columnId)
+                .map(slot -> switch (scan.step().column(slot).type().kind()) {
+                    case INT2, INT4 -> Kind.INT8;
+                    case VARCHAR -> Kind.TEXT;
+                    case Kind other -> other;
+                })
                 .toList();
     }
 
-    private List<Division> find() {
-        boolean acts = Steps.parts(Steps.of(query))
-                .anyMatch(part -> part instanceof Expr.Hosted call && CatalogFunction.ACTING.contains(call.function()));
-        if (!acts && query.commonTables().stream().noneMatch(CommonTable::isRecursive)) {
-            Steps.of(query).forEach(this::divided);
-            Steps.readAsSets(query).forEach(values -> divided(values).forEach(way -> offer(way, Cut.ofSet(values))));
-        }
-        return found.reversed().stream().limit(MOST).toList();
+    private static boolean canRange(Plan.Scan scan, Slot slot) {
+        return RANGED.contains(scan.column(slot).type().kind());
     }
 
     private List<Divided> divided(Plan step) {
         List<Divided> known = visited.get(step);
         if (known == null) {
             known = switch (step) {
-                case Plan.Scan scan -> hashed.isEmpty() ? ofScan(scan) : List.of();
+                case Plan.Scan scan -> ofScan(scan);
                 case Plan.Join join -> ofJoin(join);
                 case Plan.Select select -> each(select, select.from(), input -> ofSelect(select, input));
                 case Plan.Grouping grouping -> each(grouping, grouping.from(), input -> ofGrouping(grouping, input));
@@ -130,30 +201,25 @@ public final class Divisions {
     }
 
     /** Takes each way in which an input is divided through a step. All else that the step reads must be the same in every part. */
-    @SuppressWarnings("ReferenceEquality") // A step that stands in several places is one object.
     private List<Divided> each(Plan step, Plan input, Function<Divided, Optional<Divided>> through) {
-        List<Divided> ways = hashed.filter(basis -> basis.step() == step)
-                .map(basis -> List.of(new Divided(basis, basis.values(), false)))
-                .orElseGet(() -> divided(input));
+        List<Divided> ways = divided(input);
         List<Plan> others = ways.isEmpty() ? List.of() : Steps.beside(step, input);
         return others.stream().anyMatch(Steps::mayChoose)
                 ? List.of()
                 : ways.stream()
-                        .filter(way -> !others.contains(way.basis.step()))
+                        .filter(way -> !others.contains(way.scan))
                         .flatMap(way -> through.apply(way).stream())
                         .toList();
     }
 
     private static List<Divided> ofScan(Plan.Scan scan) {
-        var basis = new Basis.KeyRanges(scan);
         List<Integer> key = scan.table().primaryKey();
         if (key.isEmpty()) {
-            return List.of(new Divided(basis, List.of(), false));
+            return List.of(new Divided(scan, List.of()));
         }
         return scan.slots().stream()
-                .filter(slot -> scan.column(slot).id() == key.getFirst()
-                        && RANGED.contains(scan.column(slot).type().kind()))
-                .map(slot -> new Divided(basis, List.of(slot), false))
+                .filter(slot -> scan.column(slot).id() == key.getFirst() && canRange(scan, slot))
+                .map(slot -> new Divided(scan, List.of(slot)))
                 .toList();
     }
 
@@ -175,48 +241,22 @@ public final class Divisions {
                 .toList();
         return reference.table().references() > 1
                 ? List.of()
-                : divided(rows).stream().map(way -> way.through(outputs, false)).toList();
+                : divided(rows).stream().map(way -> way.through(outputs)).toList();
     }
 
-    private Optional<Divided> ofGrouping(Plan.Grouping grouping, Divided input) {
+    private static Optional<Divided> ofGrouping(Plan.Grouping grouping, Divided input) {
         List<Projection> inAllSets = grouping.keys().stream()
                 .filter(key -> grouping.sets().stream().allMatch(set -> set.contains(key.slot())))
                 .toList();
-        Divided groups = input.through(inAllSets, true);
-        if (groups.by.isEmpty()) {
-            PartialAggregates.of(grouping, input.by).ifPresent(cut -> offer(input, cut));
-            return Optional.empty();
-        }
-        offer(input, Cut.ofGroups(grouping));
-        return Optional.of(groups);
+        return Optional.of(input.through(inAllSets)).filter(groups -> !groups.by.isEmpty());
     }
 
-    private Optional<Divided> ofSelect(Plan.Select select, Divided input) {
-        Plan.Arrangement arrangement = select.arrangement();
-        List<List<Expr>> partitions = Steps.partitions(select);
-        if (!partitions.stream().allMatch(input::keepsTogether)) {
-            return Optional.empty();
-        }
-        // Without an order, a limit ends the query early.
-        boolean leavesFew = arrangement.limit().isNull()
-                ? !arrangement.distinctOn().isEmpty()
-                        || (input.summarized && !select.where().isEmpty())
-                : !arrangement.order().isEmpty() || input.summarized;
-        if (leavesFew
-                && arrangement.limit().isKnownEarly()
-                && arrangement.offset().isKnownEarly()
-                && select.expressions().stream().noneMatch(Core::returnsSet)) {
-            offer(input, Cut.ofRows(select));
-        }
-        // A reader may count on the order.
-        return Barrier.cutsRows(select) || !arrangement.order().isEmpty()
-                ? Optional.empty()
-                : Optional.of(input.through(select.outputs(), !partitions.isEmpty()));
-    }
-
-    private void offer(Divided input, Cut cut) {
-        if (!cut.step().isCorrelated()) {
-            found.add(new Division(query, input.basis, cut, tableName));
-        }
+    /** A reader may count on an order. */
+    private static Optional<Divided> ofSelect(Plan.Select select, Divided input) {
+        return Steps.partitions(select).stream().allMatch(input::keepsTogether)
+                        && !Barrier.cutsRows(select)
+                        && select.arrangement().order().isEmpty()
+                ? Optional.of(input.through(select.outputs()))
+                : Optional.empty();
     }
 }

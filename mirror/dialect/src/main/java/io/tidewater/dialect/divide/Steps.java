@@ -8,9 +8,7 @@ import io.tidewater.dialect.plan.Expr;
 import io.tidewater.dialect.plan.Plan;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** What dividing a plan must know of its steps. */
@@ -31,27 +29,30 @@ final class Steps {
     static List<Plan> beside(Plan step, Plan input) {
         Stream<Plan> sides =
                 step instanceof Plan.Join ? step.inputs().stream().filter(side -> side != input) : Stream.empty();
-        Stream<Plan> subqueries = parts(List.of(step))
-                .filter(Expr.Subquery.class::isInstance)
-                .map(part -> ((Expr.Subquery) part).query());
-        return Stream.concat(sides, subqueries)
+        return Stream.concat(sides, subqueries(step.expressions()).stream())
                 .flatMap(other -> of(other).stream())
                 .toList();
     }
 
-    /** The subqueries of IN and ANY that stand nowhere else, so that it does not matter how often they have a row. */
-    static List<Plan.Select> readAsSets(Plan query) {
-        List<Plan> steps = of(query);
-        Set<Plan> counted = Sets.newIdentityHashSet();
-        steps.forEach(step -> counted.addAll(step.inputs()));
-        Map<Boolean, List<Plan.Select>> asSet = parts(steps)
+    /** Its inputs, its subqueries, or the common table that it stands for. */
+    static List<Plan> readBy(Plan step) {
+        return step instanceof Plan.Reference reference
+                ? List.of(reference.table().plan())
+                : Stream.concat(step.inputs().stream(), subqueries(step.expressions()).stream())
+                        .toList();
+    }
+
+    static List<Plan> subqueries(List<Expr> values) {
+        return values.stream()
+                .flatMap(value -> value.parts().stream())
                 .filter(Expr.Subquery.class::isInstance)
-                .map(Expr.Subquery.class::cast)
-                .collect(Collectors.partitioningBy(
-                        subquery -> subquery.form() == Expr.Subquery.Form.ANY,
-                        Collectors.mapping(Expr.Subquery::query, Collectors.toList())));
-        counted.addAll(asSet.getOrDefault(false, List.of()));
-        return asSet.getOrDefault(true, List.of()).stream().filter(counted::add).toList();
+                .<Plan>map(part -> ((Expr.Subquery) part).query())
+                .toList();
+    }
+
+    /** All its expressions but its conditions. */
+    static List<Expr> afterFilter(Plan.Select select) {
+        return select.filtered(List.of()).expressions();
     }
 
     static Stream<Expr> parts(List<Plan> steps) {

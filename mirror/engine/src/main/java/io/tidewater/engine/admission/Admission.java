@@ -48,7 +48,7 @@ public final class Admission implements AutoCloseable {
     private final Gate heavyGate;
     private final Gate longGate;
     private final Gate streamGate;
-    private final Gate longSpreadGate;
+
     private final AtomicInteger heavyInJava = new AtomicInteger();
     private final Set<RunningQuery> working = ConcurrentHashMap.newKeySet();
     private final ScheduledExecutorService watchdog = Threads.scheduler("query-watchdog", 2);
@@ -62,7 +62,7 @@ public final class Admission implements AutoCloseable {
         heavyGate = new Gate(limits.heavyQueries());
         longGate = new Gate(limits.heavyQueries());
         streamGate = new Gate(2 * limits.heavyQueries());
-        longSpreadGate = new Gate(limits.heavyQueries());
+
         watchdog.scheduleWithFixedDelay(
                 () -> working.forEach(RunningQuery::enforce), 0, WATCH_MILLIS, TimeUnit.MILLISECONDS);
         watchdog.scheduleWithFixedDelay(scheduler::tick, 0, WATCH_MILLIS, TimeUnit.MILLISECONDS);
@@ -179,11 +179,6 @@ public final class Admission implements AutoCloseable {
         } finally {
             heavyInJava.decrementAndGet();
         }
-    }
-
-    /** Long queries take turns part by part, so if all went on at once, none would end. */
-    public <T> T whileSpread(RunningQuery query, boolean isLong, Supplier<T> parts) {
-        return isLong ? query.behind(longSpreadGate, () -> query.whileSpread(parts)) : query.whileSpread(parts);
     }
 
     private int freeThreads() {

@@ -489,25 +489,8 @@ public final class RunningQuery implements Cancellation {
         stage = next;
     }
 
-    /** Holds a place at a gate that is no stage's while it does a task. */
-    <T> T behind(Gate gate, Supplier<T> task) {
-        stage = Stage.QUEUED;
-        long start = System.nanoTime();
-        try {
-            gate.enter(tenant, and(this::noteSlow));
-        } finally {
-            noteWait(Delay.ADMISSION, start);
-            stage = Stage.READING;
-        }
-        try {
-            return task.get();
-        } finally {
-            gate.leave(tenant);
-        }
-    }
-
     /** Waits for its parts, which take places of their own. */
-    <T> T whileSpread(Supplier<T> parts) {
+    public <T> T whileSpread(Supplier<T> parts) {
         stage = Stage.SPREAD;
         try {
             return waiting(Delay.OWNER, () -> elsewhere(parts));

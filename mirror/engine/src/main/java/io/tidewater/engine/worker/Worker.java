@@ -1,8 +1,6 @@
 package io.tidewater.engine.worker;
 
 import com.sun.management.OperatingSystemMXBean;
-import io.tidewater.base.ClusterConfig;
-import io.tidewater.base.Json;
 import io.tidewater.base.MemoryAccount;
 import io.tidewater.base.Processes;
 import io.tidewater.dialect.collation.Collation;
@@ -26,8 +24,6 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
-import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A query node's child process. It runs DuckDB for heavy queries and those whose strings have no known bound, and it runs shares
@@ -54,7 +50,6 @@ public final class Worker {
     final Map<Long, WorkerSession> runs = new ConcurrentHashMap<>();
     final AtomicLong starts = new AtomicLong();
     private final AtomicLong quickAnswers = new AtomicLong();
-    private @Nullable WorkerScans scans;
 
     private Worker(EngineLimits limits, LinkPool node) {
         this.node = node;
@@ -70,43 +65,14 @@ public final class Worker {
         memory = new WorkerMemory(limits.workerBytes());
     }
 
-    /**
-     * How a worker is started for the work that it will mostly get.
-     *
-     * @param wrapper the command that runs its JVM, if any
-     */
-    record Launch(List<String> wrapper, List<String> heapOptions) {
-        /** Its heap holds only rows on their way, but those may be as large as the node's. */
-        static Launch forQueries() {
-            return new Launch(
-                    List.of(),
-                    List.of("-Xmx" + Runtime.getRuntime().maxMemory(), "-Xms64m", "-Xmn48m", "-XX:+UseSerialGC"));
-        }
-
-        static Launch forShares(long heapBytes, int threads) {
-            long megabytes = heapBytes >> 20;
-            return new Launch(
-                    List.of("nice"),
-                    List.of(
-                            "-Xmx" + megabytes + "m",
-                            "-Xms" + megabytes / 2 + "m",
-                            "-Xmn" + megabytes / 3 + "m",
-                            "-XX:+UseParallelGC",
-                            "-XX:ParallelGCThreads=" + threads,
-                            "-XX:+UseTransparentHugePages"));
-        }
-
-        List<String> command() {
-            String java =
-                    Path.of(System.getProperty("java.home"), "bin", "java").toString();
-            return Stream.of(wrapper, List.of(java), heapOptions, javaOptions(), List.of(Worker.class.getName()))
-                    .flatMap(List::stream)
-                    .toList();
-        }
-    }
-
-    private static List<String> javaOptions() {
+    static List<String> command() {
         return List.of(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                // Its heap holds only rows on their way, but those may be as large as the node's.
+                "-Xmx" + Runtime.getRuntime().maxMemory(),
+                "-Xms64m",
+                "-Xmn48m",
+                "-XX:+UseSerialGC",
                 // So that the heap's size says how much of the resident memory is its own.
                 "-XX:+AlwaysPreTouch",
                 // The JVM ends if it is refused more of this, as it may be beside a runaway.
@@ -120,7 +86,8 @@ public final class Worker {
                 "-XX:PerMethodRecompilationCutoff=10000",
                 "-XX:PerBytecodeRecompilationCutoff=10000",
                 "--enable-native-access=ALL-UNNAMED",
-                "--sun-misc-unsafe-memory-access=allow");
+                "--sun-misc-unsafe-memory-access=allow",
+                Worker.class.getName());
     }
 
     /** It runs in the folder of the two sockets. Its input ends once the node listens. */
@@ -148,14 +115,6 @@ public final class Worker {
         Thread.ofPlatform().name("accept").daemon().start(() -> worker.accept(listener));
         Thread.ofPlatform().name("watch").daemon().start(worker::watch);
         worker.obey(control);
-    }
-
-    /** The store is opened for the first split, so a worker that gets none never sees its secrets. */
-    synchronized WorkerScans scans(byte[] config) {
-        if (scans == null) {
-            scans = new WorkerScans(Json.parse(config, ClusterConfig.class));
-        }
-        return scans;
     }
 
     static void end(String reason) {

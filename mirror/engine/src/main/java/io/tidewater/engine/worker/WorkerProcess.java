@@ -47,7 +47,7 @@ public final class WorkerProcess implements AutoCloseable {
 
     private final EngineLimits limits;
     private final LongSupplier quickAnswers;
-    private final Worker.Launch launch;
+
     private final ScanFeeds feeds = new ScanFeeds();
     private final Set<Long> toStop = ConcurrentHashMap.newKeySet();
     private final CompletableFuture<LinkPool> ready = new CompletableFuture<>();
@@ -60,15 +60,15 @@ public final class WorkerProcess implements AutoCloseable {
     private volatile long cpuNanos;
     private volatile boolean closed;
 
-    private WorkerProcess(EngineLimits limits, LongSupplier quickAnswers, Worker.Launch launch) {
-        this.launch = launch;
+    private WorkerProcess(EngineLimits limits, LongSupplier quickAnswers) {
+
         this.limits = limits;
         this.quickAnswers = quickAnswers;
     }
 
     /** Returns at once. */
-    static WorkerProcess start(EngineLimits limits, LongSupplier quickAnswers, Worker.Launch launch) {
-        var worker = new WorkerProcess(limits, quickAnswers, launch);
+    static WorkerProcess start(EngineLimits limits, LongSupplier quickAnswers) {
+        var worker = new WorkerProcess(limits, quickAnswers);
         worker.parent.start();
         return worker;
     }
@@ -198,7 +198,7 @@ public final class WorkerProcess implements AutoCloseable {
         Path folder = Files.createDirectories(folder());
         Files.setPosixFilePermissions(folder, PosixFilePermissions.fromString("rwx------"));
         removeSockets();
-        var builder = new ProcessBuilder(launch.command())
+        var builder = new ProcessBuilder(Worker.command())
                 .directory(folder.toFile())
                 .redirectOutput(ProcessBuilder.Redirect.DISCARD)
                 .redirectError(ProcessBuilder.Redirect.INHERIT);

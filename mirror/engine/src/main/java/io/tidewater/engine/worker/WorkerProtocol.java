@@ -31,8 +31,6 @@ public final class WorkerProtocol {
     public enum Order {
         RUN_QUICK,
         RUN_HEAVY,
-        /** A split, which the worker reads from the store itself. */
-        RUN_SHARE,
         NEXT,
         CLOSE
     }
@@ -44,8 +42,6 @@ public final class WorkerProtocol {
         STREAMING,
         /** Some of a large result follows, and none at its end. */
         BATCHES,
-        /** Those of a share follow. */
-        TOTALS,
         CLOSED,
         /** It needs more than the quick lane gives. */
         OUTGROWN,

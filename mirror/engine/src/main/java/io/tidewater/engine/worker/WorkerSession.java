@@ -14,8 +14,6 @@ import io.tidewater.pgsql.PgException;
 import io.tidewater.pgsql.SqlState;
 import io.tidewater.scan.Batch;
 import io.tidewater.scan.Cancellation;
-import io.tidewater.scan.ColumnTotals;
-import io.tidewater.scan.split.SplitCodec;
 import io.tidewater.table.vector.ColumnVector;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -77,7 +75,7 @@ final class WorkerSession {
         try {
             switch (order) {
                 case RUN_QUICK, RUN_HEAVY -> start(order);
-                case RUN_SHARE -> runShare();
+
                 case NEXT -> next();
                 case CLOSE -> {
                     finish();
@@ -112,17 +110,6 @@ final class WorkerSession {
         });
         worker.runs.put(id, this);
         return query;
-    }
-
-    private void runShare() {
-        RunningQuery started = begin(link.readLong());
-        byte[] config = link.readBytes();
-        byte[] share = link.readBytes();
-        WorkerScans scans = worker.scans(config);
-        ColumnTotals totals =
-                worker.admission.turn(Stage.LONG, started, () -> scans.totals(SplitCodec.decode(share), started));
-        finish();
-        link.writeChoice(Reply.TOTALS).writeLong(scans.newlyFetchedBytes()).writeBytes(totals.encode());
     }
 
     private void start(Order lane) {

@@ -55,7 +55,7 @@ public final class Workers implements AutoCloseable {
         }
         WorkerProcess worker = current;
         if (worker == null || worker.hasEnded()) {
-            worker = WorkerProcess.start(limits, quickAnswers, Worker.Launch.forQueries());
+            worker = WorkerProcess.start(limits, quickAnswers);
             current = worker;
             starts.increment();
         }

@@ -1,9 +1,6 @@
 package io.tidewater.executor.expression;
 
-import com.google.common.collect.BiMap;
-import com.google.common.collect.HashBiMap;
 import io.tidewater.base.Work;
-import io.tidewater.dialect.divide.PortableExpr;
 import io.tidewater.dialect.plan.Call;
 import io.tidewater.dialect.plan.Comparison;
 import io.tidewater.dialect.plan.Core;
@@ -22,7 +19,6 @@ import io.tidewater.scan.Batch;
 import io.tidewater.scan.Cancellation;
 import io.tidewater.scan.RowTest;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
@@ -81,18 +77,6 @@ public final class EarlyCondition implements RowTest {
         } catch (PgException | NotCompilable _) {
             return Optional.empty();
         }
-    }
-
-    /** The form in which another node can test it, if it has one. */
-    public static Optional<PortableExpr> portable(Plan.Scan scan, Expr condition, Evaluator evaluator) {
-        return of(scan, condition, evaluator, Cancellation.NONE)
-                .flatMap(_ -> PortableExpr.of(withConstants(condition, evaluator), scan));
-    }
-
-    public static RowTest of(PortableExpr portable, Cancellation cancellation) {
-        BiMap<Integer, Slot> slots = HashBiMap.create();
-        Expr condition = portable.toExpr(slots);
-        return new EarlyCondition(slot -> Objects.requireNonNull(slots.inverse().get(slot)), condition, cancellation);
     }
 
     private static Expr withConstants(Expr part, Evaluator evaluator) {

@@ -4,7 +4,7 @@ package io.tidewater.executor.operator;
 public final class TooLarge extends RuntimeException {
     private static final long serialVersionUID = 1;
 
-    TooLarge() {
+    public TooLarge() {
         super(null, null, false, false);
     }
 }

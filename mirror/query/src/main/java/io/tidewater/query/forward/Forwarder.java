@@ -102,12 +102,15 @@ public final class Forwarder {
 
     /** What a run must be bound with if it is to be passed on. */
     public Execution noting(Execution session) {
-        return peers.connected().isEmpty() || !division.isInForce() ? session : new RunInputs(session);
+        return peers.connected().isEmpty() ? session : new RunInputs(session);
     }
 
     /** Empty if this node is to compute it. */
     public Optional<Answer> answer(SessionRun run) {
         BoundQuery query = run.query();
+        inputsOf(query)
+                .filter(inputs -> fitsRequest(inputs, query))
+                .ifPresent(inputs -> query.offerToPeers((node, whole) -> request(run, inputs, node, whole)));
         Destination to = destinationOf(query).orElse(null);
         if (to == null || to.owner.equals(self) || goesToShapeHere(query)) {
             return Optional.empty();
@@ -134,6 +137,7 @@ public final class Forwarder {
 
     private Optional<Destination> destinationOf(BoundQuery query) {
         return inputsOf(query)
+                .filter(_ -> division.isInForce())
                 .flatMap(inputs -> division.tenantOf(query.requests(), query.scope()::snapshot, query.running())
                         .map(tenant -> new Destination(tenant, owners.first(tenant), inputs)));
     }
@@ -144,8 +148,12 @@ public final class Forwarder {
                 && (JavaRuns.compiled(query).isEmpty() || !query.plan().sizes().isLikelySmall(query.sizeKey()));
     }
 
+    private static boolean fitsRequest(RunInputs inputs, BoundQuery query) {
+        return query.plan().sql().length() + inputs.characters() <= MOST_CHARACTERS;
+    }
+
     private boolean fitsMessages(Destination to, BoundQuery query) {
-        return query.plan().sql().length() + to.inputs.characters() <= MOST_CHARACTERS
+        return fitsRequest(to.inputs, query)
                 && (largeResults.estimatedSize() == 0 || largeResults.getIfPresent(RunKind.of(query)) == null);
     }
 
@@ -162,6 +170,8 @@ public final class Forwarder {
                 running.noteWorkOfOwner(workNanos, small);
                 yield Optional.of(engine.open(rows, running));
             }
+            case OwnerReply.Folded _ -> throw new IllegalStateException("An owner has sent a state");
+
             case OwnerReply.Failure(var error) ->
                 throw DataErrors.judged(error, run.query().plan());
             case Declined reason -> {

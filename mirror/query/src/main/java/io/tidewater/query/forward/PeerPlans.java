@@ -30,7 +30,7 @@ public final class PeerPlans {
     private final Cache<HashCode, Defined> plans = Caffeine.newBuilder()
             .executor(Runnable::run)
             .maximumWeight(MOST_CHARACTERS)
-            .<HashCode, Defined>weigher((_, plan) -> plan.characters)
+            .<HashCode, Defined>weigher((_, plan) -> plan.text.length())
             .expireAfterAccess(RecurringCache.LIFETIME)
             .softValues()
             .build();
@@ -61,20 +61,34 @@ public final class PeerPlans {
                 .or(() -> run.access().map(SourceAccess::of))
                 .map(record -> {
                     records.put(definition.access(), record);
-                    return plans.get(run.plan(), _ -> new Defined(definition, record, text.length()));
+                    return plans.get(run.plan(), _ -> new Defined(definition, record, text));
                 });
     }
 
     final class Defined {
         private final PlanDefinition definition;
         private final SourceAccess record;
-        private final int characters;
+        private final String text;
         private volatile @Nullable Translated last;
 
-        private Defined(PlanDefinition definition, SourceAccess record, int characters) {
+        private Defined(PlanDefinition definition, SourceAccess record, String text) {
             this.definition = definition;
             this.record = record;
-            this.characters = characters;
+            this.text = text;
+        }
+
+        /** The run with all that a further node may lack. */
+        ForwardedRun sentWith(ForwardedRun run) {
+            return new ForwardedRun(
+                    run.plan(),
+                    Optional.of(text),
+                    Optional.of(record.attributes()),
+                    run.stamp(),
+                    run.mayMove(),
+                    run.account(),
+                    run.traffic(),
+                    run.settings(),
+                    run.inputs());
         }
 
         Database database() {

@@ -33,6 +33,7 @@ import io.tidewater.scan.Batch;
 import io.tidewater.scan.Cancellation;
 import io.tidewater.scan.ReadException;
 import io.tidewater.scan.snapshot.Snapshot;
+import io.tidewater.table.codec.ByteInput;
 import io.tidewater.table.vector.BytesVector;
 import io.tidewater.table.vector.ColumnVector;
 import java.time.Duration;
@@ -41,10 +42,11 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The other end of a {@link Forwarder}. A run takes the same routes and turns as one of this node's sessions, and goes no further. */
+/** The other end of a {@link Forwarder}. A run takes the same routes and turns as one of this node's sessions, and goes to no other owner. */
 public final class PeerRuns {
     private static final Logger LOG = LoggerFactory.getLogger(PeerRuns.class);
     private static final int MOST_RESULT_BYTES = 2 << 20;
@@ -82,6 +84,16 @@ public final class PeerRuns {
 
     public byte[] answer(IncomingCall call) {
         runs.increment();
+        return answer(call, call.request(), this::compute);
+    }
+
+    /** For this node's share of a spread run. */
+    public byte[] answerShare(IncomingCall call) {
+        var request = new ByteInput("A peer's share", call.request());
+        return answer(call, request.readSized(), query -> router.fold(query, request));
+    }
+
+    private byte[] answer(IncomingCall call, byte[] run, Function<BoundQuery, OwnerReply> work) {
         Cancellation caller = () -> {
             if (call.isCancelled()) {
                 throw new PgException(SqlState.QUERY_CANCELED, "the asking node has given up");
@@ -89,8 +101,7 @@ public final class PeerRuns {
         };
         try {
             return QueryEngine.work(
-                    caller,
-                    () -> reply(ForwardedRun.decode(call.request()), caller).encode());
+                    caller, () -> reply(ForwardedRun.decode(run), caller, work).encode());
         } catch (MovingOn _) {
             return Declined.POSITION_PASSED.encode();
         } catch (RuntimeException e) {
@@ -109,7 +120,7 @@ public final class PeerRuns {
                 && (code.startsWith("21") || code.startsWith("22") || error.state() == SqlState.INSUFFICIENT_RESOURCES);
     }
 
-    private OwnerReply reply(ForwardedRun run, Cancellation caller) {
+    private OwnerReply reply(ForwardedRun run, Cancellation caller, Function<BoundQuery, OwnerReply> work) {
         PeerPlans.Defined defined = plans.of(run).orElse(null);
         if (defined == null) {
             return Declined.UNKNOWN_PLAN;
@@ -120,8 +131,8 @@ public final class PeerRuns {
         } catch (ReadException _) {
             return Declined.UNAVAILABLE;
         }
-        return snapshot.flatMap(at ->
-                        defined.at(at).map(plan -> compute(plan, new Scope(run, defined.database(), at), caller)))
+        return snapshot.flatMap(at -> defined.at(at)
+                        .map(plan -> work.apply(bind(plan, defined, new Scope(run, defined.database(), at), caller))))
                 .orElse(Declined.UNABLE);
     }
 
@@ -134,10 +145,16 @@ public final class PeerRuns {
         };
     }
 
-    private OwnerReply compute(QueryPlan plan, Scope scope, Cancellation caller) {
-        var running = new RunningQuery(scope.run.account(), scope.run.traffic(), caller);
+    private static BoundQuery bind(QueryPlan plan, PeerPlans.Defined defined, Scope scope, Cancellation caller) {
+        ForwardedRun run = scope.run;
+        var query = new BoundQuery(plan, scope, run.inputs(), new RunningQuery(run.account(), run.traffic(), caller));
+        query.offerToPeers((_, whole) -> (whole ? defined.sentWith(run) : run).encode());
+        return query;
+    }
+
+    private OwnerReply compute(BoundQuery query) {
+        RunningQuery running = query.running();
         long before = running.workNanos();
-        var query = new BoundQuery(plan, scope, scope.run.inputs(), running);
         try (Answer answer = router.answer(query)) {
             List<Batch> batches = new ArrayList<>();
             long bytes = 0;

@@ -12,6 +12,9 @@ public sealed interface OwnerReply {
     /** @param small see {@link io.tidewater.engine.admission.RecentQueries} */
     record Rows(HeldRows rows, long workNanos, boolean small) implements OwnerReply {}
 
+    /** The state of a step, for its share of a spread run. */
+    record Folded(byte[] state, long workNanos) implements OwnerReply {}
+
     /** An error that the asking node would meet too, or a refusal for overload. */
     record Failure(PgException error) implements OwnerReply {}
 
@@ -30,9 +33,13 @@ public sealed interface OwnerReply {
 
     default byte[] encode() {
         var out = new ByteOutput();
-        out.writeBoolean(this instanceof Rows);
-        out.writeBoolean(this instanceof Failure);
+        out.writeBoolean(this instanceof Rows || this instanceof Folded);
+        out.writeBoolean(this instanceof Failure || this instanceof Folded);
         switch (this) {
+            case Folded(byte[] state, long workNanos) -> {
+                out.writeSized(state);
+                out.writeZigZag(workNanos);
+            }
             case Rows(HeldRows rows, long workNanos, boolean small) -> {
                 RowsCodec.write(out, rows);
                 out.writeZigZag(workNanos);
@@ -55,7 +62,9 @@ public sealed interface OwnerReply {
         boolean rows = in.readBoolean();
         boolean failure = in.readBoolean();
         if (rows) {
-            return new Rows(RowsCodec.read(in), in.readZigZag(), in.readBoolean());
+            return failure
+                    ? new Folded(in.readSized(), in.readZigZag())
+                    : new Rows(RowsCodec.read(in), in.readZigZag(), in.readBoolean());
         }
         return failure ? new Failure(readError(in)) : Declined.valueOf(in.readString());
     }

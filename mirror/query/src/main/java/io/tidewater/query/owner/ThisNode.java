@@ -39,7 +39,12 @@ public final class ThisNode implements QueryPeer, AutoCloseable {
         this.runs = runs;
         this.queued = queued;
         threads = new ThreadPoolExecutor(0, MOST_RUNS, 1, TimeUnit.MINUTES, new SynchronousQueue<>(), factory);
-        peers.offer(OwnerCalls.RUN, threads, call -> run(call.request(), call::isCancelled));
+        offer(peers, OwnerCalls.RUN, runs);
+    }
+
+    /** Answers further calls on the same threads. */
+    public void offer(QueryPeers peers, CallKind kind, Function<IncomingCall, byte[]> handler) {
+        peers.offer(kind, threads, call -> handler.apply(incoming(call.request(), call::isCancelled)));
     }
 
     /** What to tell the peers now. A queue counts only as far as it has lasted for a few of these calls. */
@@ -78,14 +83,14 @@ public final class ThisNode implements QueryPeer, AutoCloseable {
     public CompletableFuture<byte[]> call(CallKind kind, byte[] request) {
         var reply = new CompletableFuture<byte[]>();
         try {
-            return reply.completeAsync(() -> run(request, reply::isDone), threads);
+            return reply.completeAsync(() -> runs.apply(incoming(request, reply::isDone)), threads);
         } catch (RejectedExecutionException e) {
             return CompletableFuture.failedFuture(e);
         }
     }
 
-    private byte[] run(byte[] request, BooleanSupplier isCancelled) {
-        return runs.apply(new IncomingCall() {
+    private IncomingCall incoming(byte[] request, BooleanSupplier isCancelled) {
+        return new IncomingCall() {
             @Override
             public byte[] request() {
                 return request;
@@ -95,7 +100,7 @@ public final class ThisNode implements QueryPeer, AutoCloseable {
             public boolean isCancelled() {
                 return isCancelled.getAsBoolean() || threads.isShutdown();
             }
-        });
+        };
     }
 
     /** Returns once no run is under way, so that the engine can be closed. */

@@ -3,17 +3,19 @@ package io.tidewater.query.plan;
 import com.google.common.base.Suppliers;
 import io.tidewater.dialect.Binding;
 import io.tidewater.dialect.Execution;
-import io.tidewater.dialect.Relation;
 import io.tidewater.dialect.ScanPlan;
 import io.tidewater.engine.Job;
+import io.tidewater.engine.QueryEngine;
 import io.tidewater.engine.admission.RunningQuery;
-import io.tidewater.engine.spread.GatheredRows;
+import io.tidewater.executor.operator.Helpers;
 import io.tidewater.pgsql.PgException;
-import io.tidewater.query.system.Mirrored;
+import io.tidewater.query.owner.OwnerCalls;
 import io.tidewater.query.system.SystemRows;
 import io.tidewater.query.system.SystemScans;
+import io.tidewater.scan.Cancellation;
 import io.tidewater.scan.FirstRows;
 import io.tidewater.scan.Scan;
+import io.tidewater.scan.ScanCounts;
 import io.tidewater.scan.ScanRequest;
 import io.tidewater.scan.cache.BoundedCache.Weighed;
 import io.tidewater.table.filter.Filter;
@@ -21,12 +23,15 @@ import io.tidewater.table.filter.SemiJoin;
 import io.tidewater.table.filter.TopN;
 import io.tidewater.table.schema.Value;
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -53,6 +58,8 @@ public final class BoundQuery {
                     bytes(Stream.of(range.lower(), range.upper())
                             .filter(Objects::nonNull)
                             .map(Filter.Bound::value));
+                case Filter.Ranges ranges -> bytes(ranges.edges().stream());
+
                 case Filter.IsNull _ -> 0;
             };
         }
@@ -66,6 +73,29 @@ public final class BoundQuery {
 
     private static final long VALUE_BYTES = 48;
 
+    private static final Executor HELPERS = Executors.newCachedThreadPool(Thread.ofPlatform()
+            .name("grouping-", 0)
+            .daemon()
+            .stackSize(QueryEngine.STACK_BYTES)
+            .factory());
+
+    private static final Scan CLOSED = new Scan() {
+        @Override
+        public Pass open() {
+            throw new IllegalStateException("Another node has this scan");
+        }
+
+        @Override
+        public long estimatedRows() {
+            return 0;
+        }
+
+        @Override
+        public ScanCounts counts() {
+            return ScanCounts.NONE;
+        }
+    };
+
     private final QueryPlan plan;
     private final RunScope scope;
     private final RunningQuery running;
@@ -74,7 +104,7 @@ public final class BoundQuery {
     private final List<ScanRequest> requests;
     private final Supplier<List<Scan>> scans = Suppliers.memoize(this::planScans);
 
-    private final Map<Relation.Table, GatheredRows> gathered;
+    private OwnerCalls.@Nullable Request forPeers;
     private volatile boolean scansArePlanned;
 
     /** Whether this is one try at a list. */
@@ -83,16 +113,7 @@ public final class BoundQuery {
     private final @Nullable FirstRows firstRows;
 
     public BoundQuery(QueryPlan plan, RunScope scope, Execution execution, RunningQuery running) {
-        this(plan, scope, execution, running, Map.of());
-    }
 
-    private BoundQuery(
-            QueryPlan plan,
-            RunScope scope,
-            Execution execution,
-            RunningQuery running,
-            Map<Relation.Table, GatheredRows> gathered) {
-        this.gathered = gathered;
         isTry = false;
         firstRows = null;
         this.plan = plan;
@@ -104,11 +125,11 @@ public final class BoundQuery {
         } catch (PgException e) {
             throw DataErrors.judgedEarly(e, plan);
         }
-        requests = gathered.isEmpty() ? plan.requests(binding) : plan.requests(narrowedByParts());
+        requests = plan.requests(binding);
     }
 
     private BoundQuery(BoundQuery whole, @Nullable FirstRows firstRows) {
-        gathered = whole.gathered;
+        forPeers = whole.forPeers;
         plan = whole.plan;
         scope = whole.scope;
         running = whole.running;
@@ -121,7 +142,7 @@ public final class BoundQuery {
 
     /** Null unless it is a list that may stop early, and has not tried to. */
     public Binding.@Nullable Listing listing() {
-        int scan = isTry || !gathered.isEmpty() || scansArePlanned ? -1 : listedScan();
+        int scan = isTry || scansArePlanned ? -1 : listedScan();
         return scan < 0 ? null : binding.scans().get(scan).listing();
     }
 
@@ -160,26 +181,6 @@ public final class BoundQuery {
         return cut;
     }
 
-    /** The parts' rows narrow the scans that are joined to them, as the parts' own scans would have. */
-    private Binding narrowedByParts() {
-        List<ScanPlan> all = plan.translation().scans();
-        List<Binding.ScanBounds> bounds = new ArrayList<>(binding.scans());
-        for (ScanPlan scan : all) {
-            Mirrored table = plan.namespace().mirrored(scan.table());
-            for (SemiJoin join : scan.semiJoins()) {
-                GatheredRows rows = gathered.get(all.get(join.otherScan()).table());
-                Binding.ScanBounds own = bounds.get(scan.index());
-                if (table != null && rows != null && own.topN() == null) {
-                    Filter partners = rows.partnersBy(
-                            join.otherColumnId(),
-                            table.schema().column(join.columnId()).orElseThrow());
-                    bounds.set(scan.index(), new Binding.ScanBounds(Filter.and(own.filter(), partners), null));
-                }
-            }
-        }
-        return new Binding(binding.parameters(), bounds, binding.evaluator());
-    }
-
     /** The same run, of a plan that was made from this one's. */
     public BoundQuery with(QueryPlan derived) {
         return with(derived, execution);
@@ -187,14 +188,28 @@ public final class BoundQuery {
 
     /** @param knowing its own, with more values */
     BoundQuery with(QueryPlan derived, Execution knowing) {
-        return new BoundQuery(derived, scope, knowing, running);
+        var bound = new BoundQuery(derived, scope, knowing, running);
+        bound.forPeers = forPeers;
+        return bound;
     }
 
-    /** The same for the rest of a spread query, which reads its parts' rows as a table. */
-    public BoundQuery with(QueryPlan rest, Relation.Table table, GatheredRows rows) {
-        var all = new HashMap<>(gathered);
-        all.put(table, rows);
-        return new BoundQuery(rest, scope, execution, running, all);
+    /** The same run, for work that takes a place of its own. */
+    public BoundQuery as(RunningQuery part) {
+        return new BoundQuery(plan, scope, execution, part);
+    }
+
+    /** Says how another node can be told of this run. */
+    public void offerToPeers(OwnerCalls.Request request) {
+        forPeers = request;
+    }
+
+    public Optional<OwnerCalls.Request> forPeers() {
+        return Optional.ofNullable(forPeers);
+    }
+
+    /** The threads that may work beside its own, for as long as the statement has free ones. */
+    public Helpers helpers(Cancellation statement) {
+        return new Helpers(running.helpedBy(HELPERS), statement, block -> running.atPace(block::getAsBoolean));
     }
 
     public QueryPlan plan() {
@@ -230,6 +245,37 @@ public final class BoundQuery {
         return scans.get();
     }
 
+    /**
+     * Opens some of its scans anew, which only each other then narrow. The others cannot be read. All must be of mirrored tables.
+     *
+     * @param more a further filter for some of them
+     */
+    public List<Scan> openOnly(BitSet wanted, Map<Integer, Filter> more, Cancellation reader) {
+        List<Integer> places = wanted.stream().boxed().toList();
+        List<ScanRequest> all = plan.withUses(requests, binding, running);
+        List<ScanRequest> some = places.stream()
+                .map(place -> {
+                    ScanRequest request = all.get(place);
+                    return new ScanRequest(
+                            request.tableId(),
+                            request.feed(),
+                            request.columnIds(),
+                            more.containsKey(place) ? Filter.and(request.filter(), more.get(place)) : request.filter(),
+                            request.topN(),
+                            request.semiJoins().stream()
+                                    .filter(join -> wanted.get(join.otherScan()))
+                                    .map(join -> new SemiJoin(
+                                            join.columnId(), places.indexOf(join.otherScan()), join.otherColumnId()))
+                                    .toList(),
+                            request.use());
+                })
+                .toList();
+        List<Scan> opened = some.isEmpty() ? List.of() : scope.snapshot().scan(some, reader);
+        return IntStream.range(0, all.size())
+                .mapToObj(place -> wanted.get(place) ? opened.get(places.indexOf(place)) : CLOSED)
+                .toList();
+    }
+
     public Optional<List<Scan>> scansIfPlanned() {
         return scansArePlanned ? Optional.of(scans()) : Optional.empty();
     }
@@ -255,20 +301,13 @@ public final class BoundQuery {
         List<ScanPlan> all = plan.translation().scans();
         Map<Integer, SystemRows> system = mirrored.size() == all.size()
                 ? Map.of()
-                : SystemScans.rows(
-                        all,
-                        scan -> plan.requestIndex(scan.index()) < 0 && !gathered.containsKey(scan.table()),
-                        binding,
-                        scope::rowsOf);
+                : SystemScans.rows(all, scan -> plan.requestIndex(scan.index()) < 0, binding, scope::rowsOf);
         scansArePlanned = true;
         return all.stream().map(scan -> scanFor(scan, mirrored, system)).toList();
     }
 
     private Scan scanFor(ScanPlan scan, List<Scan> mirrored, Map<Integer, SystemRows> system) {
-        GatheredRows ofParts = gathered.isEmpty() ? null : gathered.get(scan.table());
-        if (ofParts != null) {
-            return ofParts.scan(scan);
-        }
+
         SystemRows rows = system.get(scan.index());
         return rows == null ? mirrored.get(plan.requestIndex(scan.index())) : rows.scan(scan);
     }

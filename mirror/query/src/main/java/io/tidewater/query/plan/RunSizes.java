@@ -74,7 +74,7 @@ public final class RunSizes {
             case Filter.In in -> in.values().hashCode();
             case Filter.Range range ->
                 Long.numberOfLeadingZeros(end(range.upper(), nowMicros) - end(range.lower(), 0)) / 2;
-            case Filter.NotIn _, Filter.IsNull _ -> 0;
+            case Filter.NotIn _, Filter.Ranges _, Filter.IsNull _ -> 0;
         };
     }
 

@@ -38,12 +38,11 @@ public final class JavaRuns {
     private static final long LATE_NANOS = Duration.ofMillis(10).toNanos();
 
     private final QueryEngine engine;
-    private final StreamChoice streams;
+
     private final Counter answered;
     private final Counter handedOver;
 
-    JavaRuns(NodeContext context, QueryEngine engine, StreamChoice streams) {
-        this.streams = streams;
+    JavaRuns(NodeContext context, QueryEngine engine) {
         this.engine = engine;
         answered = context.metrics().counter("java_answers");
         handedOver = context.metrics().counter("java_handovers");
@@ -68,7 +67,7 @@ public final class JavaRuns {
 
     /** By the estimates of its scans, which it plans. */
     Size expectedSize(CompiledQuery compiled, BoundQuery query) {
-        Choice choice = streams.of(compiled, query, maxRows(query));
+        Choice choice = StreamChoice.of(compiled, query, maxRows(query));
         return gainsFromThreads(query, choice) ? Size.LARGE : sizeOf(query, choice);
     }
 
@@ -111,7 +110,7 @@ public final class JavaRuns {
         var heavy = new AtomicReference<@Nullable Choice>();
         HeldRows rows = engine.inJava(running, () -> {
             start[0] = System.nanoTime();
-            Choice choice = streams.of(compiled, query, maxRows(query));
+            Choice choice = StreamChoice.of(compiled, query, maxRows(query));
             Size expected = sizeOf(query, choice);
             if (expected.compareTo(most) > 0 || (gainsFromThreads(query, choice) && standsBack.getAsBoolean())) {
                 found[0] = expected;
@@ -161,7 +160,7 @@ public final class JavaRuns {
                 : compiled.run(
                         evaluator,
                         choice.streams(),
-                        StreamChoice.helpers(query),
+                        query.helpers(query.running()),
                         choice.limit(maxRows(query)),
                         giveWay);
     }

@@ -7,23 +7,21 @@ import io.tidewater.dialect.Binding;
 import io.tidewater.engine.Job;
 import io.tidewater.engine.Placement;
 import io.tidewater.engine.QueryEngine;
-import io.tidewater.engine.Spreading;
 import io.tidewater.engine.result.Answer;
 import io.tidewater.engine.result.HeldRows;
-import io.tidewater.engine.spread.SpreadScans;
 import io.tidewater.executor.operator.CompiledQuery;
 import io.tidewater.maintained.Statement;
 import io.tidewater.pgsql.PgException;
 import io.tidewater.pgsql.SqlState;
 import io.tidewater.pgsql.settings.SettingDefinition;
+import io.tidewater.query.owner.OwnerReply;
 import io.tidewater.query.plan.BoundQuery;
 import io.tidewater.query.plan.DataErrors;
 import io.tidewater.query.plan.FeedBounds;
 import io.tidewater.query.plan.QueryPlan;
 import io.tidewater.query.plan.RunSizes.Size;
-import io.tidewater.query.spread.SpreadQueries;
-import io.tidewater.query.spread.SpreadRun;
-import io.tidewater.query.spread.SpreadTotals;
+import io.tidewater.query.spread.Spreading;
+import io.tidewater.table.codec.ByteInput;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -37,8 +35,9 @@ import org.jspecify.annotations.Nullable;
  * <pre>
  * runs like it have been small             Small        hands over if its scans say otherwise
  * it has run before, and has a shape       Maintained   hands over while no state answers it
+ * its scans look large                     spread       hands over if a share fails, or its result is large
  * runs like it have not been large         Middling     hands over if it proves large
- * anything else                            DuckDb       spread over the query nodes, if that pays
+ * anything else                            DuckDb
  * </pre>
  *
  * The first line that fits is taken. A query is handed over only to a later line, and before any of its rows has left.
@@ -52,21 +51,14 @@ public final class Router {
     private final JavaRuns java;
     private final ListRuns lists;
     private final MaintainedAnswers maintained;
-    private final SpreadTotals totals;
-    private final SpreadQueries spread;
+    private final Spreading spread;
     private final Counter duckDbRuns;
     private final long maxJavaRows;
 
-    public Router(
-            NodeContext context,
-            QueryEngine engine,
-            MaintainedAnswers maintained,
-            SpreadScans scans,
-            SpreadQueries spread) {
+    public Router(NodeContext context, QueryEngine engine, MaintainedAnswers maintained, Spreading spread) {
         this.engine = engine;
         this.maintained = maintained;
-        totals = new SpreadTotals(context, scans, engine);
-        java = new JavaRuns(context, engine, new StreamChoice(spread, totals));
+        java = new JavaRuns(context, engine);
         lists = new ListRuns(context, java);
         this.spread = spread;
         duckDbRuns = context.metrics().counter("duckdb_runs");
@@ -84,7 +76,7 @@ public final class Router {
 
     private Route route(BoundQuery query) {
         return JavaRuns.compiled(query)
-                .filter(_ -> query.plan().sizes().triesAsSmall(query.sizeKey()))
+                .filter(_ -> query.plan().sizes().triesAsSmall(query.sizeKey()) && !spread.isSurelyLarge(query))
                 .<Route>map(Route.Small::new)
                 .orElseGet(() -> routeOfManyRows(query));
     }
@@ -110,6 +102,11 @@ public final class Router {
         } catch (PgException e) {
             throw DataErrors.judged(e, query.plan());
         }
+    }
+
+    /** This node's share of a run that a peer spreads. */
+    public OwnerReply fold(BoundQuery query, ByteInput share) {
+        return spread.fold(settled(query), share);
     }
 
     /** Computes first the few values that decide what its scans read. */
@@ -180,12 +177,10 @@ public final class Router {
     private Answer byScans(BoundQuery query, Supplier<@Nullable HeldRows> first, boolean mayAvoidScans) {
         Job job = query.job(mayAvoidScans);
         Supplier<@Nullable HeldRows> inJava = () -> beforeDuckDb(query, first, mayAvoidScans);
-        Spreading spreading = mayAvoidScans ? new SpreadRun(spread, query) : Spreading.NONE;
+
         for (int failed = 1; ; failed++) {
             try {
-                return failed == 1
-                        ? engine.run(job, query.running(), inJava, spreading)
-                        : engine.run(job, query.running());
+                return failed == 1 ? engine.run(job, query.running(), inJava) : engine.run(job, query.running());
             } catch (PgException e) {
                 job = query.with(query.plan().again(e, failed).orElseThrow(() -> e))
                         .job(false);
@@ -194,9 +189,9 @@ public final class Router {
     }
 
     private @Nullable HeldRows beforeDuckDb(BoundQuery query, Supplier<@Nullable HeldRows> first, boolean maySpread) {
-        HeldRows rows = first.get();
-        if (rows == null && maySpread) {
-            rows = totals.answer(query).orElse(null);
+        HeldRows rows = maySpread ? spread.answer(query) : null;
+        if (rows == null) {
+            rows = first.get();
         }
         if (rows == null) {
             query.plan().sizes().noteUntried(query.sizeKey());
@@ -208,33 +203,25 @@ public final class Router {
     /** Of a run now. It plans the query's scans, and counts as no run itself. */
     public Description describe(BoundQuery query) {
         Placement placement = engine.place(query.job(false), query.running());
-        Size size = JavaRuns.compiled(query)
-                .map(compiled -> java.expectedSize(compiled, query))
-                .orElse(Size.LARGE);
+        Optional<String> parts = spread.describe(query);
+        Size size = parts.isPresent()
+                ? Size.LARGE
+                : JavaRuns.compiled(query)
+                        .map(compiled -> java.expectedSize(compiled, query))
+                        .orElse(Size.LARGE);
         if (size == Size.SMALL && query.plan().sizes().isLikelySmall(query.sizeKey())) {
             return new Description(
                     "Java", Statement.Verdict.no("its rows are few").text());
         }
         Statement.Verdict shapes = maintained.explain(query);
-        Route route = maintained
-                .formOf(query)
-                .filter(_ -> shapes.answers())
-                .<Route>map(Route.Maintained::new)
-                .orElseGet(() -> routeOfScan(query));
-        String name = switch (route) {
-            case Route.Maintained _ -> "maintained";
-            case Route.Small _, Route.Middling _ -> size == Size.LARGE ? describeLarge(query, placement) : "Java";
-            case Route.DuckDb _ -> describeLarge(query, placement);
-        };
-        return new Description(name, shapes.text());
-    }
-
-    private String describeLarge(BoundQuery query, Placement placement) {
-        if (totals.suits(query)) {
-            return "totals on all query nodes";
+        String name;
+        if (shapes.answers() && maintained.formOf(query).isPresent()) {
+            name = "maintained";
+        } else if (size != Size.LARGE && routeOfScan(query) instanceof Route.Middling) {
+            name = "Java";
+        } else {
+            name = parts.orElseGet(() -> "DuckDB, " + placement);
         }
-        var run = new SpreadRun(spread, query);
-        Optional<String> parts = placement == Placement.HEAVY || run.isExpected() ? run.describe() : Optional.empty();
-        return "DuckDB, " + parts.orElseGet(placement::toString);
+        return new Description(name, shapes.text());
     }
 }

@@ -1,18 +1,12 @@
 package io.tidewater.query.route;
 
 import com.google.common.math.LongMath;
-import io.tidewater.engine.QueryEngine;
 import io.tidewater.executor.operator.CompiledQuery;
-import io.tidewater.executor.operator.Helpers;
 import io.tidewater.executor.operator.Streams;
 import io.tidewater.query.plan.BoundQuery;
-import io.tidewater.query.spread.SpreadQueries;
-import io.tidewater.query.spread.SpreadTotals;
 import io.tidewater.scan.Scan;
 import io.tidewater.scan.ScanCounts;
 import java.util.List;
-import java.util.concurrent.Executor;
-import java.util.concurrent.Executors;
 import org.jspecify.annotations.Nullable;
 
 /** Decides which of a query's scans Java takes block by block, and whether it can then answer one that it could not hold. */
@@ -29,17 +23,8 @@ final class StreamChoice {
     /** More rows take one thread over a quarter of a second. */
     private static final long HEAVY_ROWS = 16_000_000;
 
-    /** One thread here ends a scan of so many times {@code query.spread_rows} as soon as DuckDB does on all nodes. */
-    private static final int UNSPREAD = 8;
-
     /** A row that is held costs about as much as so many that are streamed. */
     private static final int STREAMED_PER_HELD = 4;
-
-    private static final Executor THREADS = Executors.newCachedThreadPool(Thread.ofPlatform()
-            .name("grouping-", 0)
-            .daemon()
-            .stackSize(QueryEngine.STACK_BYTES)
-            .factory());
 
     /**
      * How a run would go. The rows are those that its scans expect.
@@ -67,24 +52,10 @@ final class StreamChoice {
         }
     }
 
-    private final SpreadQueries spread;
-    private final SpreadTotals totals;
-
-    StreamChoice(SpreadQueries spread, SpreadTotals totals) {
-        this.spread = spread;
-        this.totals = totals;
-    }
-
-    static Helpers helpers(BoundQuery query) {
-        return new Helpers(
-                query.running().helpedBy(THREADS),
-                query.running(),
-                block -> query.running().atPace(block::getAsBoolean));
-    }
+    private StreamChoice() {}
 
     /** Null if it has nothing to stream. */
-    @Nullable
-    Choice of(CompiledQuery compiled, BoundQuery query, long maxRows) {
+    static @Nullable Choice of(CompiledQuery compiled, BoundQuery query, long maxRows) {
         List<Scan> scans = query.scans();
         long all = JavaRuns.expectedRows(query);
         Streams streams = all < FEW_ROWS
@@ -115,20 +86,12 @@ final class StreamChoice {
                 && others <= maxRows
                 && held / MOST_HELD <= maxRows
                 && streamed / MOST_STREAMED <= maxRows
-                && !isBetterSpread(read, sweeps)
-                && scans.stream().noneMatch(Scan::awaitsIndex)
-                && !totals.suits(query);
+                && scans.stream().noneMatch(Scan::awaitsIndex);
         return new Choice(streams, streamed, held, others, allowed, allowed && (sweeps || read > HEAVY_ROWS));
     }
 
     private static long rowsToRead(Scan scan) {
         ScanCounts counts = scan.counts();
         return scan.isExact() ? scan.estimatedRows() : counts.rows() - counts.rowsSkipped();
-    }
-
-    /** What one node's caches cannot hold, those of all may. */
-    private boolean isBetterSpread(long rows, boolean sweeps) {
-        return spread.leastRows() == 0
-                || (spread.fragments().nodes() > 1 && rows / (sweeps ? 1 : UNSPREAD) > spread.leastRows());
     }
 }

@@ -9,8 +9,6 @@ import io.tidewater.engine.Failures;
 import io.tidewater.engine.QueryEngine;
 import io.tidewater.engine.admission.SharedPlaces;
 import io.tidewater.engine.duckdb.CLibrary;
-import io.tidewater.engine.spread.Fragments;
-import io.tidewater.engine.spread.SpreadScans;
 import io.tidewater.follow.Database;
 import io.tidewater.follow.Mirror;
 import io.tidewater.follow.ReadOptions;
@@ -40,13 +38,12 @@ import io.tidewater.query.session.QueryMeters;
 import io.tidewater.query.session.QuerySession;
 import io.tidewater.query.session.SessionReads;
 import io.tidewater.query.session.Shared;
-import io.tidewater.query.spread.SpreadQueries;
+import io.tidewater.query.spread.Spreading;
 import io.tidewater.query.warm.Workload;
 import io.tidewater.scan.ReadException;
 import io.tidewater.scan.snapshot.Snapshot;
 import io.tidewater.table.schema.SourceServer;
 import java.util.List;
-import java.util.Locale;
 import java.util.Optional;
 import java.util.concurrent.ThreadFactory;
 import java.util.function.Supplier;
@@ -68,20 +65,13 @@ public final class QueryBackend implements Backend, AutoCloseable {
             Supplier<ClusterStatus> status) {
         var maintained = new MaintainedAnswers(context, shapes, engine);
         CLibrary.expectThreads(Math.toIntExact(context.get(Settings.QUERY_MAX_CONNECTIONS)));
-        var spread = new SpreadScans(context, peers, mirror::splitRunner);
-        var fragments = new Fragments(
-                context,
-                engine,
-                peers,
-                (point, unwanted) -> mirror.at(
-                        Database.valueOf(point.database().toUpperCase(Locale.ROOT)), point.stamp(), unwanted));
-        var router = new Router(
-                context, engine, maintained, spread, new SpreadQueries(context, fragments, mirror::splitRunner));
+        var router = new Router(context, engine, maintained, new Spreading(context, engine, peers));
         var translations = new Translations(context.metrics());
         var division = new Division(context, () -> mirror.latest(Database.LIVE));
         var runs = new PeerRuns(
                 context, mirror, router, new PeerPlans(translations, users.access(), users.views()::current));
         asOwner = new ThisNode(context.self().name(), runs::answer, engine::queued, sessionThreads(), peers);
+        asOwner.offer(peers, Spreading.SHARE, runs::answerShare);
         var owners = new Owners(asOwner, peers, context.environment());
         ownTenants = new OwnTenants(context, asOwner, peers, owners, division, mirror::own);
         shared = new Shared(

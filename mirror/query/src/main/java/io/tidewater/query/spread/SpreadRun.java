@@ -1,192 +1,161 @@
 package io.tidewater.query.spread;
 
-import com.google.common.base.Suppliers;
-import io.tidewater.dialect.ScanPlan;
-import io.tidewater.dialect.plan.Slot;
-import io.tidewater.engine.Job;
-import io.tidewater.engine.Spreading;
-import io.tidewater.engine.spread.GatheredRows;
-import io.tidewater.engine.spread.PartsTooLarge;
+import io.tidewater.base.peer.QueryPeer;
+import io.tidewater.engine.admission.RunningQuery;
+import io.tidewater.engine.result.HeldRows;
+import io.tidewater.executor.operator.TooLarge;
 import io.tidewater.pgsql.PgException;
-import io.tidewater.pgsql.SqlState;
+import io.tidewater.query.owner.OwnerReply;
+import io.tidewater.query.owner.OwnerReply.Declined;
 import io.tidewater.query.plan.BoundQuery;
-import io.tidewater.query.plan.QueryPlan;
-import io.tidewater.query.spread.SpreadCost.ScanSize;
-import io.tidewater.scan.Batch;
-import io.tidewater.scan.Scan;
-import io.tidewater.scan.run.AwaitedIndexes;
-import io.tidewater.scan.snapshot.Snapshot;
+import io.tidewater.query.spread.Rounds.Round;
+import io.tidewater.scan.Cancellation;
+import io.tidewater.scan.share.KeyGrid;
+import io.tidewater.scan.share.ScanSizes;
+import io.tidewater.table.codec.ByteOutput;
+import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
-import java.util.function.Supplier;
-import java.util.stream.Collectors;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
+import java.util.concurrent.CompletableFuture;
 
-/**
- * Chooses how to divide one run of a query, has the query nodes compute the parts, and does the same with the rest for as long as that
- * pays. If a part fails, the query runs whole, which alone shows whether it would ever have come to the failing row.
- */
-public final class SpreadRun implements Spreading {
-    private static final Logger LOG = LoggerFactory.getLogger(SpreadRun.class);
+/** Takes one run through its rounds, and computes the rest here. */
+final class SpreadRun {
+    /** A larger state would be sent to every node that needs it. */
+    private static final int MOST_GIVEN_BYTES = 4 << 20;
 
-    /** A part's results have been too large so often, and the query runs whole. */
-    private static final int MOST_MISTAKES = 2;
+    /** What a share costs however few its rows are. */
+    private static final long SHARE_NANOS = Duration.ofMillis(1).toNanos();
 
-    /** Of a query that is spread whatever its size. */
-    private static final int LEAST_FORCED_PARTS = 3;
+    /** How it has ended. */
+    sealed interface Ending {
+        /** @param wasNeedless whether one node would have been as quick */
+        record Answered(HeldRows rows, boolean wasNeedless) implements Ending {}
 
-    /** The classes of SQLSTATE that the whole query would meet too: a shutdown, the store and old snapshots. */
-    private static final Set<String> FINAL_ERRORS = Set.of("57", "58", "72");
+        /** @param wouldRecur whether runs like it would be given up too */
+        record GivenUp(boolean wouldRecur) implements Ending {}
+    }
 
-    private final SpreadQueries node;
+    private final Spreading node;
+    private final Divisible plan;
     private final BoundQuery query;
-    private final Supplier<Map<List<Slot>, ScanSize>> sizes = Suppliers.memoize(this::measure);
+    private final ScanSizes sizes;
+    private final Map<String, QueryPeer> working;
+    private final ShareRun here;
+    private final Map<Integer, List<byte[]>> states = new HashMap<>();
+    private long sharesNanos;
 
-    public SpreadRun(SpreadQueries node, BoundQuery query) {
+    SpreadRun(Spreading node, Divisible plan, BoundQuery query, ScanSizes sizes, Map<String, QueryPeer> working) {
         this.node = node;
+        this.plan = plan;
         this.query = query;
+        this.sizes = sizes;
+        this.working = working;
+        here = new ShareRun(node.engine, plan, query);
     }
 
-    @Override
-    public boolean isExpected() {
-        return isForced() || node.knownSizes(query).isPresent();
-    }
-
-    @Override
-    public Optional<Job> spread() {
-        Optional<BoundQuery> rest = Optional.empty();
-        for (int mistakes = 0; mistakes < MOST_MISTAKES; ) {
-            BoundQuery left = rest.orElse(query);
-            SpreadParts parts = choose(left.plan()).orElse(null);
-            if (parts == null) {
-                break;
+    /** @throws PgException if a node is overloaded, or this one's work fails */
+    Ending run(List<Round> rounds) {
+        try {
+            for (Round round : rounds) {
+                OwnerReply stop = gather(round).orElse(null);
+                if (stop instanceof OwnerReply.Failure(PgException error)) {
+                    throw error;
+                } else if (stop != null) {
+                    return new Ending.GivenUp(stop == Declined.TOO_LARGE);
+                }
             }
-            DividedPlan plan = parts.plan();
-            long before = query.running().nanosElsewhere();
-            try {
-                List<Batch> rows = node.fragments()
-                        .run(
-                                parts.fragments(split -> node.candidates(split, query.running())),
-                                query.scope().snapshot(),
-                                parts.affinity(),
-                                query.scope().settings().getDuration("statement_timeout"),
-                                query.running());
-                // Its wait counts once already, and the other nodes have worked for about as long.
-                query.running()
-                        .noteWorkOfOwner(
-                                (Math.min(parts.count(), node.fragments().nodes()) - 1)
-                                        * (query.running().nanosElsewhere() - before),
-                                false);
-                rest = Optional.of(left.with(plan.rest(), plan.table(), new GatheredRows(plan.columns(), rows)));
-            } catch (PartsTooLarge _) {
-                node.noteTooLarge(plan, query);
-                mistakes++;
-            } catch (PgException e) {
-                handOver(e);
-                return Optional.empty();
+            long before = query.running().workNanos();
+            HeldRows rows = here.finish(
+                    states, (long) Rounds.work(sizes.among(plan.divisions().scansOfRest(states.keySet()))));
+            long merging = query.running().workNanos() - before;
+            return rows == null
+                    ? new Ending.GivenUp(true)
+                    : new Ending.Answered(rows, sharesNanos < merging + (1 + working.size()) * SHARE_NANOS);
+        } catch (TooLarge _) {
+            return new Ending.GivenUp(true);
+        }
+    }
+
+    private Optional<OwnerReply> gather(Round round) {
+        int step = plan.division(round.division()).step();
+        Map<Integer, byte[]> given = new HashMap<>();
+        for (int below : states.keySet()) {
+            if (plan.divisions().reads(step, below)) {
+                byte[] state = here.merge(below, Objects.requireNonNull(states.get(below)));
+                if (state == null || state.length > MOST_GIVEN_BYTES) {
+                    return Optional.of(Declined.TOO_LARGE);
+                }
+                given.put(below, state);
             }
         }
-        rest.ifPresent(_ -> node.noteSpread(query, sizes.get()));
-        return rest.map(last -> last.job(false));
-    }
-
-    /** What EXPLAIN says, if the query would be spread. */
-    public Optional<String> describe() {
-        return choose(query.plan()).map(SpreadParts::describe);
-    }
-
-    private void handOver(PgException failure) {
-        query.running().check();
-        if (failure.state() == SqlState.INSUFFICIENT_RESOURCES
-                || FINAL_ERRORS.contains(failure.state().code().substring(0, 2))) {
-            throw failure;
-        }
-        if (failure.state() == SqlState.INTERNAL_ERROR) {
-            LOG.warn("A part of a query has failed, so the query runs whole", failure);
-        }
-        node.noteHandover(query);
-    }
-
-    private boolean isForced() {
-        return node.leastRows() == 0;
-    }
-
-    /** @param plan the query's, or what is left of it */
-    private Optional<SpreadParts> choose(QueryPlan plan) {
-        int nodes = node.fragments().nodes();
-        if (!query.plan().isRepeatable() || (nodes == 1 && !isForced()) || awaitsIndex()) {
-            return Optional.empty();
-        }
-        double whole = plan.translation().scans().stream()
-                .filter(scan -> plan.requestIndex(scan.index()) >= 0)
-                .mapToDouble(scan -> inWhole(scan).total())
+        var whole = new Share(
+                plan.fingerprint(),
+                round.division(),
+                sizes.grid(plan.byKey(plan.division(round.division()))),
+                (long) round.divided(),
+                (long) round.heldRows(),
+                given,
+                KeyGrid.ALL_SLOTS);
+        RunningQuery running = query.running();
+        Gathering.Outcome outcome = node.engine.whileSpread(
+                running, () -> new Gathering(node.crew, working, new Workers(whole), node.environment).run(running));
+        long nanos = outcome.shares().stream()
+                .mapToLong(OwnerReply.Folded::workNanos)
                 .sum();
-        if (whole < node.leastRows()) {
-            return Optional.empty();
+        sharesNanos += nanos;
+        running.noteWorkOfOwner(nanos, false);
+        states.put(step, outcome.shares().stream().map(OwnerReply.Folded::state).toList());
+        return outcome.stop();
+    }
+
+    private final class Workers implements Gathering.Workers {
+        private final Share whole;
+
+        Workers(Share whole) {
+            this.whole = whole;
         }
-        return node.divisionsOf(plan, query).stream()
-                .map(divided -> parts(divided, nodes))
-                .filter(parts -> isForced() || parts.cost().pays(parts.count(), nodes, whole))
-                .reduce((best, next) -> next.isClearlyBetterThan(best) ? next : best);
-    }
 
-    /** Its parts would take from the index's build the very links and store that such scans take turns for. */
-    private boolean awaitsIndex() {
-        Snapshot snapshot = query.scope().snapshot();
-        return query.scansIfPlanned()
-                .map(scans -> scans.stream().anyMatch(Scan::awaitsIndex))
-                .orElseGet(() -> query.requests().stream()
-                        .anyMatch(request ->
-                                AwaitedIndexes.replace(snapshot.plan(request), snapshot.target(request.tableId()))));
-    }
+        @Override
+        public CompletableFuture<OwnerReply> ask(QueryPeer peer, long slots) {
+            var reply = new CompletableFuture<OwnerReply>();
+            call(peer, slots, false, reply);
+            return reply;
+        }
 
-    private SpreadParts parts(DividedPlan divided, int nodes) {
-        SpreadCost cost = SpreadCost.of(divided, this::inWhole, scan -> within(divided.part(), scan))
-                .plusUndivided(growthOf(divided.rest()));
-        int count = isForced() ? Math.max(nodes, LEAST_FORCED_PARTS) : cost.parts(nodes, node.leastRows());
-        return new SpreadParts(query, divided, cost, count, nodes);
-    }
+        /** A node that lacks the plan is sent it at once, while this one may be busy with its own share. */
+        @SuppressWarnings("FutureReturnValueIgnored") // Those stages only pass outcomes on.
+        private void call(QueryPeer peer, long slots, boolean withPlan, CompletableFuture<OwnerReply> reply) {
+            var request = new ByteOutput();
+            request.writeSized(query.forPeers().orElseThrow().to(peer, withPlan));
+            whole.of(slots).writeTo(request);
+            CompletableFuture<byte[]> call = peer.call(Spreading.SHARE, request.toByteArray());
+            reply.whenComplete((_, _) -> call.cancel(false));
+            call.thenApply(OwnerReply::decode)
+                    .thenAccept(answer -> {
+                        if (answer == Declined.UNKNOWN_PLAN && !withPlan) {
+                            call(peer, slots, true, reply);
+                        } else {
+                            reply.complete(answer);
+                        }
+                    })
+                    .whenComplete((_, failure) -> {
+                        if (failure != null) {
+                            reply.completeExceptionally(failure);
+                        }
+                    });
+        }
 
-    /** From the scans that a quick lane has planned, and otherwise from statistics. */
-    private Map<List<Slot>, ScanSize> measure() {
-        return node.knownSizes(query)
-                .orElseGet(() -> query.plan().translation().scans().stream()
-                        .collect(Collectors.toMap(
-                                scan -> scan.step().slots(),
-                                scan -> query.scansIfPlanned()
-                                        .map(scans -> ScanSize.of(scans.get(scan.index())))
-                                        .orElseGet(() -> byStatistics(scan)),
-                                (first, _) -> first)));
-    }
-
-    private ScanSize byStatistics(ScanPlan ofWhole) {
-        return ScanSize.of(query.scope().snapshot().plan(query.requests().get(ofWhole.index())));
-    }
-
-    private ScanSize inWhole(ScanPlan scan) {
-        return sizes.get().getOrDefault(scan.step().slots(), new ScanSize(0, 0));
-    }
-
-    /** The size of a scan of the part, or of the rest. A table that has gone to the other no longer narrows it. */
-    private ScanSize within(QueryPlan piece, ScanPlan scan) {
-        return query.plan()
-                .scanLike(scan)
-                .filter(ofWhole -> ofWhole.semiJoins().stream()
-                        .map(join -> query.plan().translation().scans().get(join.otherScan()))
-                        .anyMatch(other -> piece.scanLike(other).isEmpty()))
-                .map(this::byStatistics)
-                .orElseGet(() -> inWhole(scan));
-    }
-
-    /** What the scans of the rest grow by, unless the parts' rows narrow them. */
-    private double growthOf(QueryPlan rest) {
-        return rest.translation().scans().stream()
-                .filter(scan -> scan.semiJoins().stream().allMatch(join -> rest.requestIndex(join.otherScan()) >= 0))
-                .mapToDouble(scan ->
-                        Math.max(0, within(rest, scan).total() - inWhole(scan).total()))
-                .sum();
+        @Override
+        public OwnerReply computeHere(long slots, Cancellation needless) {
+            RunningQuery statement = query.running();
+            var part = new RunningQuery(statement.tenant(), () -> {
+                statement.check();
+                needless.check();
+            });
+            return node.fold(plan, query.as(part), whole.of(slots));
+        }
     }
 }

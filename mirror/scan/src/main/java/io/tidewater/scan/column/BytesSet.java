@@ -136,6 +136,10 @@ final class BytesSet implements ValueSet {
         return new BytesSet(order, edges, lower == null, null);
     }
 
+    static BytesSet ranges(ValueOrder order, List<Value> edges, boolean startsInside) {
+        return new BytesSet(order, edges.stream().map(ValueOrder::bytes).toList(), startsInside, null);
+    }
+
     static BytesSet ofVectors(ValueOrder order, List<ColumnVector> vectors) {
         List<byte[]> values = new ArrayList<>();
         for (ColumnVector vector : vectors) {

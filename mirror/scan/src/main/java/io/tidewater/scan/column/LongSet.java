@@ -17,6 +17,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Inclusive intervals of {@linkplain ValueOrder#rank ranks}. */
 final class LongSet implements ValueSet {
+    /** So many stand for all in a guess. */
+    private static final int SAMPLED_INTERVALS = 8;
 
     final long[] lows;
     final long[] highs;
@@ -53,6 +55,17 @@ final class LongSet implements ValueSet {
         return empty || low > high
                 ? of(order, new long[0])
                 : new LongSet(order, new long[] {low}, new long[] {high}, -1);
+    }
+
+    static LongSet ranges(List<Value> edges, boolean startsInside) {
+        long[] lows = new long[Math.ceilDiv(edges.size(), 2)];
+        long[] highs = new long[lows.length];
+        for (int i = 0; i < lows.length; i++) {
+            lows[i] = ValueOrder.number(edges.get(2 * i));
+            highs[i] = 2 * i + 1 < edges.size() ? ValueOrder.number(edges.get(2 * i + 1)) - 1 : Long.MAX_VALUE;
+        }
+        var fromFirstEdge = new LongSet(ValueOrder.INTEGERS, lows, highs, -1);
+        return startsInside ? fromFirstEdge.complement() : fromFirstEdge;
     }
 
     static LongSet ofVectors(ValueOrder order, List<ColumnVector> vectors) {
@@ -230,12 +243,18 @@ final class LongSet implements ValueSet {
 
     @Override
     public double share(Value min, Value max) {
-        if (order != ValueOrder.INTEGERS || lows.length != 1) {
+        if (order != ValueOrder.INTEGERS) {
             return ValueSet.super.share(min, max);
         }
-        double low = (double) ValueOrder.number(min);
-        double high = (double) ValueOrder.number(max);
-        return Math.clamp(
-                (Math.min(high, (double) highs[0]) - Math.max(low, (double) lows[0]) + 1) / (high - low + 1), 0, 1);
+        long low = ValueOrder.number(min);
+        long high = ValueOrder.number(max);
+        int first = firstReaching(low);
+        int end = Math.min(firstAbove(high), first + SAMPLED_INTERVALS);
+        double held = 0;
+        for (int i = first; i < end; i++) {
+            held += (double) Math.min(high, highs[i]) - (double) Math.max(low, lows[i]) + 1;
+        }
+        double last = (double) (end < lows.length ? Math.min(high, lows[end] - 1) : high);
+        return held == 0 ? 0 : Math.clamp(held / (last - (double) low + 1), 0, 1);
     }
 }

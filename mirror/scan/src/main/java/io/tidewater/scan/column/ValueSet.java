@@ -20,6 +20,11 @@ public sealed interface ValueSet permits LongSet, RankBitmap, BytesSet {
         return order.isLong() ? LongSet.range(order, lower, upper) : BytesSet.range(order, lower, upper);
     }
 
+    /** See {@link io.tidewater.table.filter.Filter.Ranges}. Not of floats. */
+    static ValueSet ranges(ValueOrder order, List<Value> edges, boolean startsInside) {
+        return order.isLong() ? LongSet.ranges(edges, startsInside) : BytesSet.ranges(order, edges, startsInside);
+    }
+
     static ValueSet of(ValueOrder order, List<Value> values) {
         return order.isLong()
                 ? LongSet.of(

@@ -71,6 +71,11 @@ public final class Reading implements Cancellation {
     }
 
     @Override
+    public double shareOfRows() {
+        return cancellation.shareOfRows();
+    }
+
+    @Override
     public int freeThreads() {
         return cancellation.freeThreads();
     }

@@ -68,7 +68,7 @@ final class Sweep implements Walk {
     }
 
     /** Takes the columns to be alike in size. */
-    static boolean fitsOnDisk(Split split, Wanted wanted, Storage storage) {
+    static boolean fitsOnDisk(Split split, Wanted wanted, Reading reading) {
         double bytes = 0;
         for (Split.Slice slice : split.slices()) {
             DataFile file = slice.part().file();
@@ -77,12 +77,14 @@ final class Sweep implements Walk {
                     / file.rows()
                     / file.columns().size();
         }
-        return bytes * wanted.all().size() <= storage.disk().roomBytes() / 4.0;
+        return bytes * reading.shareOfRows() * wanted.all().size()
+                <= reading.storage().disk().roomBytes() / 4.0;
     }
 
     /** Whether what the scan decodes would displace much else, and be gone itself before it is used again. */
-    static boolean suits(Split split, Wanted wanted, TableView view, Storage storage) {
-        long room = storage.pieces().budget().capacityBytes()
+    static boolean suits(Split split, Wanted wanted, TableView view, Reading reading) {
+        double room = reading.storage().pieces().budget().capacityBytes()
+                / reading.shareOfRows()
                 / BYTES_PER_VALUE
                 / Math.max(1, wanted.all().size());
         long rows = split.rows();

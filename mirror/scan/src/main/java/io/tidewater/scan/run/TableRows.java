@@ -74,7 +74,7 @@ public final class TableRows {
         var wanted = new Wanted(split);
         needed = wanted.all();
         key = view.schema().keyColumns().getFirst();
-        large = Sweep.suits(split, wanted, view, caches.storage());
+        large = Sweep.suits(split, wanted, view, new Reading(caches.storage(), Cancellation.NONE));
     }
 
     /** @param filter on columns that the split yields or tests */

@@ -8,6 +8,7 @@ import io.tidewater.scan.Cancellation;
 import io.tidewater.scan.ReadException;
 import io.tidewater.scan.Scan;
 import io.tidewater.scan.ScanRequest;
+import io.tidewater.scan.share.ScanSizes;
 import io.tidewater.scan.split.PageChoice;
 import io.tidewater.scan.split.Part;
 import io.tidewater.scan.split.PartTree;
@@ -205,6 +206,12 @@ public final class MirrorSnapshot implements Snapshot, TablesAtBatch {
         List<ScanRequest> retained = new ArrayList<>(requests);
         retained.replaceAll(this::withinFeed);
         return TenantScans.open(retained, request -> readable(request, cancellation), this, caches, cancellation);
+    }
+
+    @Override
+    public Optional<ScanSizes> sizes(List<ScanRequest> requests, Cancellation cancellation) {
+        requests.forEach(request -> readable(request, cancellation));
+        return Optional.of(new ScanSizes(requests, this, caches, cancellation));
     }
 
     @Override

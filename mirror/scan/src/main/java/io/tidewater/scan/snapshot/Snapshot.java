@@ -5,6 +5,7 @@ import io.tidewater.scan.Cancellation;
 import io.tidewater.scan.ReadException;
 import io.tidewater.scan.Scan;
 import io.tidewater.scan.ScanRequest;
+import io.tidewater.scan.share.ScanSizes;
 import io.tidewater.scan.split.Split;
 import io.tidewater.table.metalog.Watermark;
 import io.tidewater.table.schema.Attributes;
@@ -86,6 +87,11 @@ public interface Snapshot {
      * @throws ReadException here or from a cursor, if the snapshot has expired or a file cannot be read
      */
     List<Scan> scan(List<ScanRequest> requests, Cancellation cancellation);
+
+    /** For requests that read no feed. It may fetch the directories of indexes. Empty if it has no statistics. */
+    default Optional<ScanSizes> sizes(List<ScanRequest> requests, Cancellation cancellation) {
+        return Optional.empty();
+    }
 
     /**
      * A table's size, from its metadata alone.

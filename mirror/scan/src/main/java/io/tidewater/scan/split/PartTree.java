@@ -2,10 +2,12 @@ package io.tidewater.scan.split;
 
 import com.google.common.collect.Lists;
 import com.google.common.hash.Hashing;
+import io.tidewater.scan.column.Verdict;
 import io.tidewater.scan.split.Predicate.Within;
 import io.tidewater.table.parquet.ColumnStats;
 import io.tidewater.table.parquet.DataFile;
 import io.tidewater.table.schema.Column;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -135,6 +137,26 @@ public final class PartTree implements Statistics {
                 }
             }
         }
+    }
+
+    /** Adds nodes and parts that have all rows which may pass. It looks at no more than about so many. */
+    void roughly(io.tidewater.scan.split.Predicate filter, int budget, List<Statistics> found) {
+        int left = budget;
+        for (var open = new ArrayDeque<Statistics>(children); !open.isEmpty(); ) {
+            Statistics next = open.remove();
+            Verdict verdict = filter.verdict(next);
+            if (verdict == Verdict.SOME && next instanceof PartTree tree && left > 0) {
+                left -= tree.children.size();
+                open.addAll(tree.children);
+            } else if (verdict != Verdict.NONE) {
+                found.add(next);
+            }
+        }
+    }
+
+    /** Exact, however many they are. */
+    static long rowsOf(Statistics rows) {
+        return rows instanceof PartTree tree ? tree.rowCount : rows.rows();
     }
 
     @Override

@@ -66,6 +66,9 @@ public sealed interface Predicate {
         return switch (condition) {
             case Filter.IsNull _ -> new IsNull(column);
             case Filter.Range range -> new Within(column, ValueSet.range(order, range.lower(), range.upper()));
+            case Filter.Ranges ranges ->
+                new Within(column, ValueSet.ranges(order, ranges.edges(), ranges.startsInside()));
+
             case Filter.In in -> new Within(column, ValueSet.of(order, in.values()));
             case Filter.NotIn notIn ->
                 new Within(column, ValueSet.of(order, notIn.values()).complement());

@@ -6,8 +6,9 @@ import com.google.common.collect.Lists;
 import com.google.common.primitives.Longs;
 import io.tidewater.base.Environment;
 import io.tidewater.base.Position;
+import io.tidewater.scan.Batch;
 import io.tidewater.scan.Cancellation;
-import io.tidewater.scan.ColumnTotals;
+import io.tidewater.scan.PartialAggregate;
 import io.tidewater.scan.Scan;
 import io.tidewater.scan.cache.Storage;
 import io.tidewater.scan.split.Part;
@@ -35,9 +36,9 @@ import io.tidewater.table.vector.LongVector;
 import io.tidewater.table.vector.Mask;
 import io.tidewater.testkit.MemoryStore;
 import io.tidewater.testkit.SeededEnvironment;
-import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Random;
@@ -84,13 +85,8 @@ class ColdScanTest {
             long low = valueOr0(tested, random.nextInt(FILES * FILE_ROWS));
             long high = random.nextInt(3) == 0 ? low : valueOr0(tested, random.nextInt(FILES * FILE_ROWS));
             Split split = split(parts, between(tested, low, high), summed);
-            ColumnTotals totals = SplitRunner.aggregate(
-                    random.nextInt(3) == 0
-                            ? runner.sweep(split, Cancellation.NONE)
-                            : runner.open(split, Cancellation.NONE).open(),
-                    ColumnTotals.of(1),
-                    environment,
-                    3);
+            Totals totals =
+                    SplitRunner.aggregate(runner.open(split, Cancellation.NONE), Totals.OF_ROWS, environment, 3);
 
             assertTotals(
                     totals,
@@ -271,7 +267,7 @@ class ColdScanTest {
                 Lists.transform(BY_COLUMN, Split.Slice::whole));
     }
 
-    private static void assertTotals(ColumnTotals totals, int columnId, IntPredicate passes) {
+    private static void assertTotals(Totals totals, int columnId, IntPredicate passes) {
         int[] rows = IntStream.range(0, FILES * FILE_ROWS)
                 .filter(row -> !isDeleted(row) && passes.test(row))
                 .toArray();
@@ -279,22 +275,42 @@ class ColdScanTest {
                 .filter(row -> value(columnId, row) != null)
                 .mapToLong(row -> valueOr0(columnId, row))
                 .toArray();
-        ColumnTotals received = ColumnTotals.decode(totals.encode());
-        assertThat(received.rows()).isEqualTo(rows.length);
-        assertThat(received.column(0).count()).isEqualTo(values.length);
-        assertThat(received.column(0).sum())
-                .isEqualTo(
-                        LongStream.of(values).mapToObj(BigInteger::valueOf).reduce(BigInteger.ZERO, BigInteger::add));
-        assertThat(received.column(0).min())
-                .isEqualTo(LongStream.of(values).min().orElse(Long.MAX_VALUE));
-        assertThat(received.column(0).max())
-                .isEqualTo(LongStream.of(values).max().orElse(Long.MIN_VALUE));
+
+        assertThat(totals.rows()).isEqualTo(rows.length);
+        assertThat(totals.values())
+                .hasToString(LongStream.of(values).summaryStatistics().toString());
     }
 
-    private static ColumnTotals drain(SplitRunner runner, Split split) {
+    /** Of the first column. */
+    private record Totals(long rows, LongSummaryStatistics values) {
+        static final PartialAggregate<Totals> OF_ROWS = new PartialAggregate<>() {
+            @Override
+            public Totals empty() {
+                return new Totals(0, new LongSummaryStatistics());
+            }
+
+            @Override
+            public Totals add(Totals partial, Batch batch) {
+                var column = (LongVector) batch.columns().getFirst();
+                IntStream.range(0, batch.size())
+                        .filter(row -> !column.isNull(row))
+                        .mapToLong(column::get)
+                        .forEach(partial.values);
+                return new Totals(partial.rows + batch.size(), partial.values);
+            }
+
+            @Override
+            public Totals merge(Totals left, Totals right) {
+                left.values.combine(right.values);
+                return new Totals(left.rows + right.rows, left.values);
+            }
+        };
+    }
+
+    private static Totals drain(SplitRunner runner, Split split) {
         return SplitRunner.aggregate(
                 runner.open(split, Cancellation.NONE),
-                ColumnTotals.of(1),
+                Totals.OF_ROWS,
                 runner.caches().storage().environment(),
                 1);
     }

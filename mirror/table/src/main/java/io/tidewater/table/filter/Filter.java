@@ -30,6 +30,14 @@ public sealed interface Filter {
     record Range(
             int columnId, @Nullable Bound lower, @Nullable Bound upper) implements OnColumn {}
 
+    /**
+     * Every other one of the ranges that lie between the edges. A value at an edge lies beyond it.
+     *
+     * @param edges rising
+     * @param startsInside whether the values below the first edge pass
+     */
+    record Ranges(int columnId, List<Value> edges, boolean startsInside) implements OnColumn {}
+
     record In(int columnId, List<Value> values) implements OnColumn {
         public In {
             values = List.copyOf(values);

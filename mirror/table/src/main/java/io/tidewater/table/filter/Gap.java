@@ -104,7 +104,7 @@ public record Gap(List<Filter.Range> ranges) {
     private static boolean misses(Filter.OnColumn condition, Filter.Range rows, ValueOrder order) {
         return switch (condition) {
             case Filter.IsNull _ -> true;
-            case Filter.NotIn _ -> false;
+            case Filter.NotIn _, Filter.Ranges _ -> false;
             case Filter.Range range ->
                 endsBefore(range.upper(), rows.lower(), order) || endsBefore(rows.upper(), range.lower(), order);
             case Filter.In in ->

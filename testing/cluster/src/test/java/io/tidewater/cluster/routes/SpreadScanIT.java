@@ -21,7 +21,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.postgresql.PGConnection;
 
-/** Totals that all query nodes work out equal the engine's, whatever happens to the peers. */
+/** Totals of a table that is too large for the caches equal DuckDB's, whatever happens to the peers. */
 class SpreadScanIT {
     private static final int ROWS = 200_000;
     private static final List<String> TOTALS = List.of(
@@ -36,7 +36,7 @@ class SpreadScanIT {
     void totalsAreRightWithPeersThatWorkStallOrDie(@TempDir Path dir) throws SQLException, IOException {
         String[] options = Stream.of(
                         "--store-nodes=1 --source-nodes=1 --apply-nodes=1 --query-nodes=2 --store-latency=none",
-                        "--set=query.memory_cache=512KB --set=query.maintained_memory=0")
+                        "--set=query.memory_cache=512KB --set=query.maintained_memory=0 --set=query.spread_rows=0")
                 .flatMap(line -> Stream.of(line.split(" ", -1)))
                 .toArray(String[]::new);
         var random = new Random(1);
@@ -44,20 +44,13 @@ class SpreadScanIT {
                 Connection source = cluster.source()) {
             load(source, random);
             compare(cluster, source, random, 6);
-            try (Connection live = cluster.mirrorAfter("live", source)) {
-                assertThat(rows(live, "EXPLAIN SELECT sum(amount), max(big) FROM lines"))
-                        .contains("Route: totals on all query nodes");
-            }
-            until("the node's process for shares is up", () -> gauge(cluster, "query-1", Gauges.SHARE_CPU_SECONDS) > 0);
-            compare(cluster, source, random, 12);
-            assertThat(gauge(cluster, "query-1", "share_fetched_bytes_total")).isPositive();
-            ProcessHandle.of((long) gauge(cluster, "query-1", "process_id"))
-                    .orElseThrow()
-                    .children()
-                    .forEach(ProcessHandle::destroyForcibly);
-            compare(cluster, source, random, 2);
-            assertThat(gauge(cluster, "query-1", "spread_scans_total")).isGreaterThanOrEqualTo(9);
-            assertThat(gauge(cluster, "query-2", "scan_shares_total")).isPositive();
+            until(
+                    "both nodes take shares",
+                    () -> plan(cluster, source)
+                            .contains("Route: Java, spread over 2 query nodes by key ranges of lines"));
+            compare(cluster, source, random, 14);
+            assertThat(gauge(cluster, "query-1", "spread_queries_total")).isEqualTo(20);
+            assertThat(gauge(cluster, "query-2", "spread_parts_total")).isPositive();
 
             ProcessHandle worker = ProcessHandle.of((long) gauge(cluster, "query-2", Gauges.WORKER_PID))
                     .orElseThrow();
@@ -66,6 +59,14 @@ class SpreadScanIT {
             cluster.local().kill("query-2");
             until("its worker has gone with it", () -> Processes.bytes(worker, "VmRSS") == 0);
             compare(cluster, source, random, 4);
+        }
+    }
+
+    private static List<String> plan(TestCluster cluster, Connection source) {
+        try (Connection live = cluster.mirrorAfter("live", source)) {
+            return rows(live, "EXPLAIN SELECT sum(amount), max(big) FROM lines");
+        } catch (SQLException e) {
+            throw new IllegalStateException(e);
         }
     }
 
@@ -98,11 +99,11 @@ class SpreadScanIT {
             };
             String totals = TOTALS.get(i % TOTALS.size());
             try (Connection live = cluster.mirrorAfter("live", source)) {
-                // Only the engine can test the second condition.
-                assertThat(rows(live, "SELECT %s FROM lines WHERE %s".formatted(totals, filter)))
-                        .as("%s where %s", totals, filter)
-                        .isEqualTo(
-                                rows(live, "SELECT %s FROM lines WHERE %s AND id %% 2 < 2".formatted(totals, filter)));
+                String query = "SELECT %s FROM lines WHERE %s".formatted(totals, filter);
+                List<String> spread = rows(live, query);
+                update(live, "SET tidewater.java_rows = 0");
+                // Its text differs, so that it cannot reuse the answer.
+                assertThat(spread).as(query).isEqualTo(rows(live, query + " AND id % 2 < 2"));
             }
         }
     }

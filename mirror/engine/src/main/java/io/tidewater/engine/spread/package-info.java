@@ -1,2 +1,0 @@
-/** Work that is too large for one query node, done in parts by several. */
-package io.tidewater.engine.spread;

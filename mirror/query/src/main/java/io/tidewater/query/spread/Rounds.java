@@ -1,0 +1,143 @@
+package io.tidewater.query.spread;
+
+import io.tidewater.dialect.divide.Division;
+import io.tidewater.scan.split.ScanSize;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.DoubleSummaryStatistics;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+
+/**
+ * Chooses the steps of one run that all nodes compute, one after another. Most runs have one such <b>round</b>. Work is counted in rows
+ * that a step computes with.
+ */
+final class Rounds {
+    /** Testing a row costs about this share of computing with it. */
+    private static final double TEST_COST = 0.25;
+
+    /** The parts together may take this many times the work of the whole. */
+    private static final double MOST_WASTE = 3;
+
+    /** Spreading must save this share of the time. */
+    private static final double LEAST_GAIN = 0.25;
+
+    /**
+     * @param division its place among the plan's
+     * @param divided the work that the nodes share
+     * @param repeated the work of each stint on each node
+     * @param heldRows see {@link Share}
+     */
+    record Round(int division, double divided, double repeated, double heldRows) {
+        double stints(int nodes) {
+            return Math.max(1, Math.ceil(heldRows / nodes / Share.MOST_HELD_ROWS));
+        }
+
+        double perNode(int nodes) {
+            return divided / nodes + stints(nodes) * repeated;
+        }
+
+        /** A side that is too large to hold is worth its stints even on one node. */
+        boolean pays(int nodes, long leastRows) {
+            double whole = divided + repeated;
+            return divided >= leastRows
+                    && nodes * perNode(nodes) <= MOST_WASTE * whole
+                    && (perNode(nodes) <= (1 - LEAST_GAIN) * whole || stints(nodes) > 1);
+        }
+    }
+
+    private final Divisible plan;
+    private final Function<BitSet, List<ScanSize>> sizes;
+    private final int nodes;
+    private final long leastRows;
+    private final List<Round> chosen = new ArrayList<>();
+    private final List<Integer> given = new ArrayList<>();
+
+    private Rounds(Divisible plan, Function<BitSet, List<ScanSize>> sizes, int nodes, long leastRows) {
+        this.plan = plan;
+        this.sizes = sizes;
+        this.nodes = nodes;
+        this.leastRows = leastRows;
+    }
+
+    /**
+     * None if it is better run whole.
+     *
+     * @param sizes those of all scans, if only some are opened together
+     * @param leastRows with zero, every step is spread that can be
+     */
+    static List<Round> choose(Divisible plan, Function<BitSet, List<ScanSize>> sizes, int nodes, long leastRows) {
+        return new Rounds(plan, sizes, nodes, leastRows).choose();
+    }
+
+    private List<Round> choose() {
+        double whole = workOfRest();
+        if (whole < leastRows) {
+            return List.of();
+        }
+        List<Division> all = plan.divisions().all();
+        all.stream()
+                .map(Division::step)
+                .distinct()
+                .forEach(step -> best(step)
+                        .filter(round ->
+                                all.stream().noneMatch(outer -> takesOver(outer, plan.division(round.division))))
+                        .ifPresent(round -> {
+                            chosen.add(round);
+                            given.add(step);
+                        }));
+        double spread = workOfRest()
+                + chosen.stream().mapToDouble(round -> round.perNode(nodes)).sum();
+        boolean needsStints = chosen.stream().anyMatch(round -> round.stints(nodes) > 1);
+        return leastRows == 0 || spread <= (needsStints ? MOST_WASTE : 1 - LEAST_GAIN) * whole ? chosen : List.of();
+    }
+
+    /** A step above that divides the same scan leaves less to merge. */
+    private boolean takesOver(Division outer, Division inner) {
+        return outer.step() > inner.step()
+                && best(outer.step())
+                        .filter(round -> plan.division(round.division).ranged().containsKey(inner.scan()))
+                        .isPresent();
+    }
+
+    private Optional<Round> best(int step) {
+        BitSet scans = plan.divisions().scansOf(step, given);
+        List<ScanSize> found = sizes.apply(scans);
+        return IntStream.range(0, plan.divisions().all().size())
+                .filter(place -> plan.division(place).step() == step
+                        && scans.get(plan.division(place).scan()))
+                .mapToObj(place -> round(place, found))
+                .filter(round -> leastRows == 0 || round.pays(nodes, leastRows))
+                .min(Comparator.comparingDouble(round -> round.perNode(Math.max(2, nodes))));
+    }
+
+    private Round round(int place, List<ScanSize> found) {
+        Division division = plan.division(place);
+        DoubleSummaryStatistics yielded = division.ranged().keySet().stream()
+                .mapToDouble(scan -> found.get(scan).yielded())
+                .summaryStatistics();
+        double divided = yielded.getSum()
+                + TEST_COST
+                        * plan.byKey(division).stream()
+                                .mapToDouble(scan -> found.get(scan).read())
+                                .sum();
+        // The largest is streamed, unless a grouping below has a group for each of its keys.
+        boolean groupsByKey = plan.divisions().all().stream()
+                .anyMatch(inner -> inner.step() < division.step() && inner.scan() == division.scan());
+        double held = yielded.getSum() - yielded.getMax() * (groupsByKey ? 1 - TEST_COST : 1);
+        return new Round(place, divided, Math.max(0, work(found) - divided), held);
+    }
+
+    private double workOfRest() {
+        return work(sizes.apply(plan.divisions().scansOfRest(given)));
+    }
+
+    static double work(List<ScanSize> scans) {
+        return scans.stream()
+                .mapToDouble(size -> size.yielded() + TEST_COST * size.read())
+                .sum();
+    }
+}
