@@ -75,9 +75,15 @@ final class Frames {
     void read(int[] frames, int from, byte[] target, int at, int length) {
         try {
             for (int done = 0, count; done < length; done += count) {
-                int frame = frames[(from + done) / BYTES];
+                int next = (from + done) / BYTES;
+                int frame = frames[next++];
                 int skipped = (from + done) % BYTES;
-                count = Math.min(BYTES - skipped, length - done);
+                count = BYTES - skipped;
+                while (count < length - done && frames[next] == frames[next - 1] + 1 && start(frames[next]) > 0) {
+                    next++;
+                    count += BYTES;
+                }
+                count = Math.min(count, length - done);
                 MemorySegment.copy(
                         slab(frame), ValueLayout.JAVA_BYTE, start(frame) + skipped, target, at + done, count);
             }

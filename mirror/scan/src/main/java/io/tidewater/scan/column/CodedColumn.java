@@ -3,7 +3,9 @@ package io.tidewater.scan.column;
 import static java.util.Objects.requireNonNull;
 
 import io.tidewater.scan.cache.Pieces;
+import io.tidewater.table.codec.Words;
 import io.tidewater.table.page.ColumnBuffer;
+import io.tidewater.table.page.Dictionaries;
 import io.tidewater.table.page.StringTable;
 import io.tidewater.table.schema.ValueOrder;
 import io.tidewater.table.vector.BytesVector;
@@ -23,6 +25,9 @@ final class CodedColumn implements DecodedColumn {
 
     /** So many entries in order are no categories, but a parent's keys. */
     private static final int MANY_ENTRIES = 64;
+
+    private static final int SAMPLED_ROWS = 2048;
+    private static final int FEWEST_REPEATS = 8;
 
     private final NumberColumn codes;
     private final @Nullable StringTable table;
@@ -45,16 +50,9 @@ final class CodedColumn implements DecodedColumn {
             Pieces pieces,
             Supplier<BytesVector> again) {
         try (var scratch = new Scratch()) {
-            LongVector common = shared == null || looksLikeKeys(vector) ? null : codesIn(shared, vector, scratch);
-            if (shared != null && common != null) {
-                return new CodedColumn(
-                        new NumberColumn(
-                                common,
-                                ValueOrder.INTEGERS,
-                                pieces,
-                                () -> requireNonNull(codesIn(shared, again.get(), Scratch.NONE))),
-                        shared,
-                        null);
+            CodedColumn common = shared == null || looksLikeKeys(vector) ? null : in(shared, vector, pieces, again);
+            if (common != null) {
+                return common;
             }
             return new CodedColumn(
                     new NumberColumn(
@@ -64,6 +62,45 @@ final class CodedColumn implements DecodedColumn {
                             () -> codesOf(again.get(), null, Scratch.NONE)),
                     null,
                     new StringColumn(entriesOf(vector), order, pieces, () -> entriesOf(again.get())));
+        }
+    }
+
+    /** Strings that repeat too little for a row group's dictionary may still be few in the whole column. */
+    static DecodedColumn ofPlain(
+            BytesVector vector,
+            ValueOrder order,
+            @Nullable StringTable shared,
+            Pieces pieces,
+            Supplier<BytesVector> again) {
+        CodedColumn common = shared != null && repeats(vector) ? in(shared, vector, pieces, again) : null;
+        return common != null ? common : new StringColumn(vector, order, pieces, again);
+    }
+
+    /** Whether its first rows meet as often as they would if drawn from no more strings than a table has room for. */
+    private static boolean repeats(BytesVector vector) {
+        int rows = Math.min(vector.size(), SAMPLED_ROWS);
+        long[] seen = new long[2 * SAMPLED_ROWS];
+        long repeats = 0;
+        long last = 0;
+        for (int row = 0; row < rows; row++) {
+            long hash = Words.quickHash(vector.data(), vector.start(row), vector.length(row)) | 1;
+            int slot = (int) (hash >>> Long.numberOfLeadingZeros(seen.length - 1L));
+            repeats += seen[slot] == hash && hash != last && !vector.isNull(row) ? 1 : 0;
+            seen[slot] = hash;
+            last = hash;
+        }
+        return repeats >= Math.max(FEWEST_REPEATS, (long) rows * rows / Dictionaries.MOST_ENTRIES / 2);
+    }
+
+    /** Null if the table has no room. */
+    private static @Nullable CodedColumn in(
+            StringTable table, BytesVector vector, Pieces pieces, Supplier<BytesVector> again) {
+        try (var scratch = new Scratch()) {
+            LongVector codes = codesIn(table, vector, scratch);
+            Supplier<LongVector> same = () -> requireNonNull(codesIn(table, again.get(), Scratch.NONE));
+            return codes == null
+                    ? null
+                    : new CodedColumn(new NumberColumn(codes, ValueOrder.INTEGERS, pieces, same), table, null);
         }
     }
 
@@ -77,7 +114,6 @@ final class CodedColumn implements DecodedColumn {
         return vector.entryCount() > MANY_ENTRIES;
     }
 
-    /** Null if the table has no room. */
     private static @Nullable LongVector codesIn(StringTable table, BytesVector vector, Scratch scratch) {
         var entries = new ColumnBuffer(false);
         int[] each = Selection.all(vector.entryCount()).rows();
@@ -86,10 +122,9 @@ final class CodedColumn implements DecodedColumn {
     }
 
     private static LongVector codesOf(BytesVector vector, int @Nullable [] translation, Scratch scratch) {
-        int[] given = requireNonNull(vector.codes());
-        long[] wide = scratch.longs(given.length);
+        long[] wide = scratch.longs(vector.size());
         for (int row = 0; row < wide.length; row++) {
-            wide[row] = translation == null ? given[row] : translation[given[row]];
+            wide[row] = translation == null ? vector.entry(row) : translation[vector.entry(row)];
         }
         return new LongVector(wide, vector.nulls());
     }

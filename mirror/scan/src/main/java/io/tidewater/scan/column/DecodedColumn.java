@@ -29,7 +29,8 @@ public sealed interface DecodedColumn extends Weighed permits NumberColumn, Stri
         return switch (vector) {
             case LongVector longs -> new NumberColumn(longs, order, pieces, () -> (LongVector) again.get());
             case BytesVector strings
-            when strings.codes() == null -> new StringColumn(strings, order, pieces, () -> (BytesVector) again.get());
+            when strings.codes() == null ->
+                CodedColumn.ofPlain(strings, order, shared, pieces, () -> (BytesVector) again.get());
             case BytesVector strings -> CodedColumn.of(strings, order, shared, pieces, () -> (BytesVector) again.get());
         };
     }

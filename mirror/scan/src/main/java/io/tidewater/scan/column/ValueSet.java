@@ -32,6 +32,11 @@ public sealed interface ValueSet permits LongSet, RankBitmap, BytesSet {
                 : BytesSet.of(order, values.stream().map(ValueOrder::bytes).toList());
     }
 
+    /** Takes over the array. */
+    static ValueSet ofIntegers(long[] values) {
+        return LongSet.of(ValueOrder.INTEGERS, values);
+    }
+
     /** The most that a set of these values takes. One of byte strings holds each twice, and has a hash table. */
     private static long bytesFor(ColumnVector values) {
         return values instanceof BytesVector strings

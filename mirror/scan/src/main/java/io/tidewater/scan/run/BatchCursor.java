@@ -9,10 +9,12 @@ import io.tidewater.scan.column.Selection;
 import io.tidewater.scan.column.VectorBuffer;
 import io.tidewater.scan.view.Group;
 import io.tidewater.scan.view.TableView;
+import io.tidewater.table.page.Blocks;
 import io.tidewater.table.schema.Column;
 import io.tidewater.table.vector.ColumnVector;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
@@ -78,7 +80,8 @@ final class BatchCursor implements Scan.Cursor {
         if (buffers == null || rows.length < most) {
             rows = new int[most];
         }
-        int count = output.isEmpty() ? most : selection.rowsFrom(nextRow, rows);
+        int listed = output.isEmpty() ? most : selection.rowsFrom(nextRow, rows);
+        int count = buffers != null && listed < rowsLeft && !output.isEmpty() ? endOfWholeBlocks(listed) : listed;
         nextRow = rows[count - 1] + 1;
         rowsLeft -= count;
         if (buffers != null || columnBytes < LARGE_BYTES) {
@@ -90,6 +93,13 @@ final class BatchCursor implements Scan.Cursor {
             Work.charge(columnBytes * count / selection.size());
             return reading.run(() -> take(count));
         });
+    }
+
+    /** A block that two batches shared would be unpacked twice. */
+    private int endOfWholeBlocks(int count) {
+        int found = Arrays.binarySearch(rows, 0, count, (rows[count - 1] + 1) & -Blocks.ROWS);
+        int end = found >= 0 ? found : -found - 1;
+        return 2 * end >= count ? end : count;
     }
 
     private Batch take(int count) {

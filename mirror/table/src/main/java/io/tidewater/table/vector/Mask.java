@@ -5,7 +5,6 @@ import io.tidewater.table.codec.ByteOutput;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
-import org.roaringbitmap.PeekableIntIterator;
 import org.roaringbitmap.RoaringBitmap;
 
 /** The hidden rows of one file, by row number. Immutable, so snapshots can share it. */
@@ -97,13 +96,11 @@ public final class Mask {
 
     /** The hidden rows of {@code [from, to)} as {@link Bits} that count from {@code from}, or null if there are none. */
     public long @Nullable [] bits(int from, int to) {
-        PeekableIntIterator hidden = rows.getIntIterator();
-        hidden.advanceIfNeeded(from);
-        long[] words = null;
-        while (hidden.hasNext() && hidden.peekNext() < to) {
-            words = words == null ? Bits.allocate(to - from) : words;
-            Bits.set(words, hidden.next() - from);
+        if (from >= to || !hidesAny(from, to - from)) {
+            return null;
         }
+        long[] words = Bits.allocate(to - from);
+        rows.forEachInRange(from, to - from, row -> Bits.set(words, row - from));
         return words;
     }
 
