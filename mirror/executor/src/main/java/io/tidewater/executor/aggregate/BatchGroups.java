@@ -61,11 +61,21 @@ public final class BatchGroups {
         return differences == 0;
     }
 
+    /** Whether a pass over all groups costs next to nothing. */
+    boolean hasManyRowsForEach() {
+        return count <= size / ROWS_PER_GROUP;
+    }
+
+    /** The logarithm of how many sums each group should have, for its rows to take in turn. */
+    int laneBits() {
+        return count <= FEW_GROUPS ? Integer.numberOfTrailingZeros(LANES) : 0;
+    }
+
     /** Adds to each group's count its number of rows. */
     void countInto(long[] counts) {
         if (sole() >= 0) {
             counts[sole] += size;
-        } else if (count > size / ROWS_PER_GROUP) {
+        } else if (!hasManyRowsForEach()) {
             addRows(counts);
         } else {
             if (sizes == null) {

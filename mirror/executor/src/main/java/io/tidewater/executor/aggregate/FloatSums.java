@@ -1,5 +1,7 @@
 package io.tidewater.executor.aggregate;
 
+import io.tidewater.executor.vector.Selections;
+import io.tidewater.executor.vector.Arena;
 import io.tidewater.base.Work;
 import io.tidewater.dialect.function.FloatAggregates;
 import io.tidewater.dialect.type.Kind;
@@ -26,6 +28,8 @@ final class FloatSums extends Totals {
 
     private static final int HUGE = 1;
 
+    private static final int FRACTION_BITS = Double.PRECISION - 1;
+
     private final boolean averages;
     private final long[] counts = longForEachGroup();
     private final Tallies unusual = new Tallies(this);
@@ -44,30 +48,67 @@ final class FloatSums extends Totals {
     @Override
     void add(List<Vector> arguments, BatchGroups batch) {
         var terms = (LongValues) arguments.getFirst();
+        if (terms.nulls() == null) {
+            addPresent(terms, batch);
+        } else {
+            int[] present = Selections.without(Selections.all(batch.size), terms.nulls());
+            addPresent((LongValues) terms.take(present), batch.take(present));
+        }
+    }
+
+    private void addPresent(LongValues terms, BatchGroups batch) {
         int[] groupOfRow = batch.ofRows;
-        if (terms.nulls() != null || !areUsual(terms)) {
+        long[] bits = terms.values();
+        // The bits of magnitudes are ordered as those are. Less one, a zero's are the greatest.
+        long greatest = 0;
+        long least = Long.MAX_VALUE;
+        long signs = 0;
+        for (int row = 0, size = batch.size; row < size; row++) {
+            long magnitude = bits[row] & Long.MAX_VALUE;
+            greatest = Math.max(greatest, magnitude);
+            least = Math.min(least, (magnitude - 1) & Long.MAX_VALUE);
+            signs |= bits[row] & (magnitude - 1);
+        }
+        boolean hasMinusZero = signs < 0;
+        if (hasMinusZero || greatest > Double.doubleToRawLongBits(FloatAggregates.HUGE)) {
             for (int row = 0; row < batch.size; row++) {
                 change(groupOfRow[row], terms, row, 1);
             }
             return;
         }
         batch.countInto(counts);
-        long[] bits = terms.values();
+        int rowBits = Integer.SIZE - Integer.numberOfLeadingZeros(batch.size - 1);
+        long span = (greatest >>> FRACTION_BITS) - (least >>> FRACTION_BITS);
+        if (batch.hasManyRowsForEach() && span + 2L * rowBits <= FRACTION_BITS) {
+            addInHalves(bits, batch, Math.scalb(1.5, Math.getExponent(Double.longBitsToDouble(greatest)) + rowBits + 2));
+            return;
+        }
         for (int row = 0; row < batch.size; row++) {
             addUsual(groupOfRow[row], Double.longBitsToDouble(bits[row]));
         }
     }
 
-    /** Whether none is huge, not finite, or minus zero. The bits of magnitudes are ordered as those are. */
-    private static boolean areUsual(LongValues terms) {
-        long[] bits = terms.values();
-        long huge = Double.doubleToRawLongBits(FloatAggregates.HUGE);
-        long signs = 0;
-        for (int row = 0, size = terms.size(); row < size; row++) {
-            long magnitude = bits[row] & Long.MAX_VALUE;
-            signs |= (huge - magnitude) | (bits[row] & (magnitude - 1));
+    /**
+     * Adding the splitter rounds each term to the same unit. That leaves room above for the carries of all rows, and so do the
+     * remainders below it. So plain sums of either half are exact.
+     */
+    private void addInHalves(long[] bits, BatchGroups batch, double splitter) {
+        int[] groupOfRow = batch.ofRows;
+        int shift = batch.laneBits();
+        int lane = (1 << shift) - 1;
+        long[] halves = Arena.zeroLongs(2 * batch.count << shift);
+        for (int row = 0, size = batch.size; row < size; row++) {
+            double term = Double.longBitsToDouble(bits[row]);
+            double high = (term + splitter) - splitter;
+            int at = 2 * (groupOfRow[row] << shift | (row & lane));
+            halves[at] = Double.doubleToRawLongBits(Double.longBitsToDouble(halves[at]) + high);
+            halves[at + 1] = Double.doubleToRawLongBits(Double.longBitsToDouble(halves[at + 1]) + (term - high));
         }
-        return signs >= 0;
+        for (int at = 0; at < 2 * batch.count << shift; at++) {
+            if (halves[at] != 0) {
+                addUsual(at >> (shift + 1), Double.longBitsToDouble(halves[at]));
+            }
+        }
     }
 
     @Override

@@ -1,5 +1,6 @@
 package io.tidewater.executor.kernel;
 
+import io.tidewater.table.vector.Lanes;
 import io.tidewater.dialect.plan.Comparison;
 import io.tidewater.dialect.value.ValueOrder;
 import io.tidewater.executor.vector.Arena;
@@ -18,7 +19,6 @@ final class OrderKernels {
     private OrderKernels() {}
 
     static Kernel.Test test(Comparison comparison) {
-        int accepted = (comparison.holds(0) ? 1 : 0) | (comparison.holds(1) ? 2 : 0) | (comparison.holds(-1) ? 4 : 0);
         return in -> {
             Vector left = toScaleOf(in.get(1), in.get(0));
             Vector right = toScaleOf(left, in.get(1));
@@ -28,8 +28,9 @@ final class OrderKernels {
                 if (second.size() == 1) {
                     return byLimit(comparison, ranks(first), ranks(second)[0], in.size());
                 }
-                return ofLongs(
-                        accepted, ranks(first), Operands.mask(first), ranks(second), Operands.mask(second), in.size());
+                return first.size() == 1
+                        ? byLimit(comparison.mirrored(), ranks(second), ranks(first)[0], in.size())
+                        : ofLongs(comparison, ranks(first), ranks(second), in.size());
             } else if (left instanceof ByteValues texts && right.size() == 1) {
                 return ofBytes(comparison, texts, (ByteValues) right);
             } else if (right instanceof ByteValues texts && left.size() == 1) {
@@ -61,22 +62,18 @@ final class OrderKernels {
                 : values.values();
     }
 
-    /**
-     * It has no branch that depends on the values, since half of those could be mispredicted.
-     *
-     * @param accepted bit 0 for equal, 1 for greater and 2 for less
-     */
-    private static int[] ofLongs(int accepted, long[] lefts, int leftMask, long[] rights, int rightMask, int size) {
+    private static int[] ofLongs(Comparison comparison, long[] lefts, long[] rights, int size) {
+        boolean ofEqual = comparison.holds(0);
+        boolean lessDiffers = comparison.holds(-1) != ofEqual;
+        boolean greaterDiffers = comparison.holds(1) != ofEqual;
         int[] rows = Arena.atLeastInts(size);
         int count = 0;
-        for (int row = 0; row < size; row++) {
-            long left = lefts[row & leftMask];
-            long right = rights[row & rightMask];
-            long difference = left - right;
-            long differs = (difference | -difference) >>> 63;
-            long less = (difference ^ ((left ^ right) & (difference ^ left))) >>> 63;
-            rows[count] = row;
-            count += (accepted >> (int) (differs + less)) & 1;
+        for (int row = 0; row < size; row += Long.SIZE) {
+            int some = Math.min(Long.SIZE, size - row);
+            long bits = (ofEqual ? -1L >>> -some : 0)
+                    ^ (lessDiffers ? Lanes.BEST.less(lefts, rights, row, some) : 0)
+                    ^ (greaterDiffers ? Lanes.BEST.less(/* lefts= */ rights, /* rights= */ lefts, row, some) : 0);
+            count = Lanes.BEST.rowsOf(bits, row, rows, count);
         }
         return Selections.first(rows, count);
     }
@@ -93,9 +90,9 @@ final class OrderKernels {
         long last = above && !below ? Long.MAX_VALUE : limit - strict;
         int[] rows = Arena.atLeastInts(size);
         int count = 0;
-        for (int row = 0; row < size; row++) {
-            rows[count] = row;
-            count += (Long.compareUnsigned(values[row] - first, last - first) - 1) >>> 31;
+        for (int row = 0; row < size; row += Long.SIZE) {
+            long bits = Lanes.BEST.within(values, row, Math.min(Long.SIZE, size - row), first, last - first);
+            count = Lanes.BEST.rowsOf(bits, row, rows, count);
         }
         return Selections.first(rows, count);
     }

@@ -11,19 +11,26 @@ import org.jspecify.annotations.Nullable;
 public final class GroupTable {
     private final KeyTable table = new KeyTable();
 
-    /** For each key whose equal values can look different. */
+    /** For each key that others decide, or whose equal values can look different. */
     private final List<@Nullable Appender> copies = new ArrayList<>();
+
+    private final int numbered;
+
+    /** @param numbered so many first keys decide the others, as a table's primary key does its columns */
+    public GroupTable(int numbered) {
+        this.numbered = numbered;
+    }
 
     /** The group of each row, in an array that may be longer. There is at least one key. */
     public int[] add(List<Vector> keys) {
         int before = table.count();
-        int[] groups = table.add(keys);
+        int[] groups = table.add(keys.size() == numbered ? keys : keys.subList(0, numbered));
         for (int i = 0; i < keys.size(); i++) {
             if (i == copies.size()) {
                 Representation of = keys.get(i).representation();
                 boolean varies =
                         of == Representation.FLOAT || of == Representation.DECIMAL || of == Representation.BOXED;
-                copies.add(varies ? Appender.of(of, table.count()) : null);
+                copies.add(varies || i >= numbered ? Appender.of(of, table.count()) : null);
             }
             Appender copy = copies.get(i);
             for (int row = 0, next = before; copy != null && next < table.count(); row++) {

@@ -82,7 +82,7 @@ final class LongNumbering {
         long first = base;
         for (int row = from; row < to; row++) {
             long place = values[row] - first;
-            if (Long.compareUnsigned(place, known.length) >= 0) {
+            if (place < 0 || place >= known.length) {
                 return row;
             }
             int number = known[(int) place];
@@ -131,7 +131,7 @@ final class LongNumbering {
         long first = base;
         for (int row = 0; row < size; row++) {
             long place = values[row] - first;
-            numbers[row] = Long.compareUnsigned(place, known.length) < 0 ? known[(int) place] - 1 : -1;
+            numbers[row] = place >= 0 && place < known.length ? known[(int) place] - 1 : -1;
         }
     }
 

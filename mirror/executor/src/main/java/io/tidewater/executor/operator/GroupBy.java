@@ -1,5 +1,7 @@
 package io.tidewater.executor.operator;
 
+import java.util.Comparator;
+import java.util.HashSet;
 import com.google.common.collect.Lists;
 import io.tidewater.base.Work;
 import io.tidewater.dialect.plan.Aggregate;
@@ -31,9 +33,10 @@ import org.jspecify.annotations.Nullable;
 final class GroupBy implements Operator, Folding {
     /**
      * @param keys the places of its keys among all
+     * @param deciding so many of those come first, and decide the others
      * @param marks the value of each call of {@code grouping}
      */
-    private record GroupingSet(List<Integer> keys, List<Long> marks) {}
+    private record GroupingSet(List<Integer> keys, int deciding, List<Long> marks) {}
 
     /** With fewer streamed rows for each, remembering a held row's group does not pay. */
     private static final int ROWS_PER_HELD_ROW = 4;
@@ -70,14 +73,31 @@ final class GroupBy implements Operator, Folding {
                 totals.stream().map(call -> (Aggregate) call.value()).toList(), compiler::expression);
         List<Slot> keySlots = Lists.transform(grouping.keys(), Plan.Projection::slot);
         sets = grouping.sets().stream()
-                .map(set -> new GroupingSet(
-                        set.stream().map(keySlots::indexOf).toList(),
-                        marks.stream()
-                                .map(call -> mark((Aggregate) call.value(), set))
-                                .toList()))
+                .map(set -> {
+                    Set<Slot> decided = decidedAmong(set, grouping.from());
+                    return new GroupingSet(
+                            set.stream().sorted(Comparator.comparing(decided::contains)).map(keySlots::indexOf).toList(),
+                            (int) set.stream().filter(key -> !decided.contains(key)).count(),
+                            marks.stream().map(call -> mark((Aggregate) call.value(), set)).toList());
+                })
                 .toList();
         slots = Project.slotsOf(
                 Stream.of(grouping.keys(), totals, marks).flatMap(List::stream).toList());
+    }
+
+    /** The other columns of each table whose primary key is among the keys. */
+    private static Set<Slot> decidedAmong(List<Slot> keys, Plan from) {
+        Set<Slot> decided = new HashSet<>();
+        if (from instanceof Plan.Join join) {
+            join.inputs().forEach(side -> decided.addAll(decidedAmong(keys, side)));
+        } else if (from instanceof Plan.Scan scan && !scan.table().primaryKey().isEmpty()) {
+            List<Integer> primaryKey = scan.table().primaryKey();
+            List<Slot> own = scan.slots().stream().filter(keys::contains).toList();
+            if (Lists.transform(own, slot -> scan.column(slot).id()).containsAll(primaryKey)) {
+                own.stream().filter(slot -> !primaryKey.contains(scan.column(slot).id())).forEach(decided::add);
+            }
+        }
+        return decided;
     }
 
     private static boolean isMark(Plan.Projection call) {
@@ -224,7 +244,7 @@ final class GroupBy implements Operator, Folding {
     /** The groups of one set. Without keys, it has one for each owner, even for one without rows. */
     private final class OneSet {
         final GroupingSet set;
-        final GroupTable groups = new GroupTable();
+        final GroupTable groups;
         final Aggregates.Accumulated totals;
         private final RowSet owners;
         private @Nullable EntryMap ofHeldRows;
@@ -232,6 +252,7 @@ final class GroupBy implements Operator, Folding {
         OneSet(GroupingSet set, RowSet owners, boolean inBlocks) {
             this.set = set;
             this.owners = owners;
+            groups = new GroupTable(set.deciding + (correlated ? 1 : 0));
             totals = aggregates.accumulate(inBlocks);
         }
 

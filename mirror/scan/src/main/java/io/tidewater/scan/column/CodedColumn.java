@@ -159,7 +159,7 @@ final class CodedColumn implements DecodedColumn {
     @Override
     public BytesVector take(int[] rows) {
         int[] taken = new int[rows.length];
-        long[] nulls = codes.takeCodes(rows, rows.length, false, taken);
+        long[] nulls = codes.takeCodes(null, rows, rows.length, false, taken);
         BytesVector entries;
         if ((table != null ? table.size() : entryCount) <= Math.max(MANY_ENTRIES, ENTRIES_PER_ROW * rows.length)) {
             entries = table != null ? table.entries() : requireNonNull(own).vector();
@@ -174,12 +174,17 @@ final class CodedColumn implements DecodedColumn {
 
     @Override
     public BytesVector take(int[] rows, int count, VectorBuffer buffer) {
+        return take(null, rows, count, buffer);
+    }
+
+    @Override
+    public BytesVector take(@Nullable Selection among, int[] rows, int count, VectorBuffer buffer) {
         if (own != null && !buffer.hasDictionaryOf(own) && entryCount / ENTRIES_PER_ROW > count) {
             return take(Arrays.copyOf(rows, count));
         }
         BytesVector entries = own == null ? buffer.dictionaryOf(requireNonNull(table)) : buffer.dictionaryOf(own);
         int[] taken = buffer.codes(count);
-        long[] nulls = codes.takeCodes(rows, count, true, taken);
+        long[] nulls = codes.takeCodes(among, rows, count, true, taken);
         return new BytesVector(entries.data(), entries.offsets(), taken, nulls);
     }
 

@@ -78,6 +78,11 @@ public sealed interface DecodedColumn extends Weighed permits NumberColumn, Stri
      */
     ColumnVector take(int[] rows, int count, VectorBuffer buffer);
 
+    /** The same, if those are all of a selection's rows from the first of them to the last. */
+    default ColumnVector take(Selection among, int[] rows, int count, VectorBuffer buffer) {
+        return take(rows, count, buffer);
+    }
+
     /** All rows. */
     ColumnVector vector();
 

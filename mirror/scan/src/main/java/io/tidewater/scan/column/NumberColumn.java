@@ -1,5 +1,6 @@
 package io.tidewater.scan.column;
 
+import io.tidewater.table.vector.Lanes;
 import io.tidewater.scan.cache.Pieces;
 import io.tidewater.table.codec.ByteOutput;
 import io.tidewater.table.page.Blocks;
@@ -14,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 /** Longs as their {@linkplain ValueOrder#rank ranks}, packed like a page's. Only each block's place and bounds are on the heap. */
 final class NumberColumn implements DecodedColumn {
     /** From so many rows of a block on, unpacking all is quicker than picking them. */
-    private static final int CROWDED = Blocks.ROWS / 2;
+    private static final int CROWDED = Blocks.ROWS / 4;
 
     private final ValueOrder order;
     private final PackedBytes bytes;
@@ -129,34 +130,37 @@ final class NumberColumn implements DecodedColumn {
 
     @Override
     public LongVector take(int[] rows, int count, VectorBuffer buffer) {
-        return take(rows, count, true, buffer.longs(count));
+        return take(null, rows, count, true, buffer.longs(count));
+    }
+
+    @Override
+    public LongVector take(Selection among, int[] rows, int count, VectorBuffer buffer) {
+        return take(among, rows, count, true, buffer.longs(count));
     }
 
     @Override
     public LongVector take(int[] rows) {
-        return take(rows, rows.length, false, new long[rows.length]);
+        return take(null, rows, rows.length, false, new long[rows.length]);
     }
 
-    private LongVector take(int[] rows, int count, boolean ascending, long[] values) {
+    private LongVector take(@Nullable Selection among, int[] rows, int count, boolean ascending, long[] values) {
         try (var space = Workspace.borrow()) {
             for (int at = 0, end; at < count; at = end) {
                 end = endOfBlock(rows, at, count, ascending);
-                read(rows, at, end, space, values, at);
+                read(among, rows, at, end, space, values, at);
             }
             return restore(values, count, bytes.nulls(rows, count, space));
         }
     }
 
     /** The same for the codes of a dictionary. Returns the rows' NULLs. */
-    long @Nullable [] takeCodes(int[] rows, int count, boolean ascending, int[] codes) {
+    long @Nullable [] takeCodes(@Nullable Selection among, int[] rows, int count, boolean ascending, int[] codes) {
         try (var space = Workspace.borrow()) {
             long[] wide = space.values;
             for (int at = 0, end; at < count; at = end) {
                 end = endOfBlock(rows, at, count, ascending);
-                read(rows, at, end, space, wide, 0);
-                for (int i = 0; i < end - at; i++) {
-                    codes[at + i] = (int) wide[i];
-                }
+                read(among, rows, at, end, space, wide, 0);
+                Lanes.BEST.narrow(wide, end - at, codes, at);
             }
             return bytes.nulls(rows, count, space);
         }
@@ -178,7 +182,7 @@ final class NumberColumn implements DecodedColumn {
     }
 
     /** Reads rows of one block, which rise. The target may be the workspace's own values. */
-    private void read(int[] rows, int from, int to, Workspace space, long[] target, int at) {
+    private void read(@Nullable Selection among, int[] rows, int from, int to, Workspace space, long[] target, int at) {
         int block = rows[from] / Blocks.ROWS;
         int count = to - from;
         if (least(block) == greatest(block)) {
@@ -188,9 +192,13 @@ final class NumberColumn implements DecodedColumn {
         PackedNumbers packed = open(block, space);
         if (count == Blocks.rows(size(), block)) {
             packed.unpack(0, target, at);
-        } else if (count >= (packed.hasStretches(0) ? CROWDED / 4 : CROWDED)) {
+        } else if (count >= (packed.hasStretches(0) ? CROWDED / 2 : CROWDED)) {
             long[] all = space.values;
             packed.unpack(0, all, 0);
+            if (among != null) {
+                among.keep(rows[from], rows[to - 1], all, target, at);
+                return;
+            }
             for (int i = 0; i < count; i++) {
                 target[at + i] = all[rows[from + i] & (Blocks.ROWS - 1)];
             }

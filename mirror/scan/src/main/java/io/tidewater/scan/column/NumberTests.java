@@ -1,5 +1,6 @@
 package io.tidewater.scan.column;
 
+import io.tidewater.table.vector.Lanes;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,18 +42,7 @@ final class NumberTests {
     }
 
     private static long between(long low, long width, long[] ranks, int base, long word) {
-        long failed = 0;
-        if (word == -1) {
-            for (int bit = 0; bit < Long.SIZE; bit++) {
-                failed = failed >>> 1 | LongSet.exceeds(ranks[base + bit] - low, width);
-            }
-        } else {
-            for (long rest = word; rest != 0; rest &= rest - 1) {
-                long rank = ranks[base + Long.numberOfTrailingZeros(rest)];
-                failed |= (LongSet.exceeds(rank - low, width) >> 63) & rest & -rest;
-            }
-        }
-        return word & ~failed;
+        return word == 0 ? 0 : word & Lanes.BEST.within(ranks, base, Math.min(Long.SIZE, ranks.length - base), low, width);
     }
 
     private static long members(RankBitmap set, long[] ranks, int base, long word) {

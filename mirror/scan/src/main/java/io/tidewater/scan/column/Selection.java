@@ -1,5 +1,7 @@
 package io.tidewater.scan.column;
 
+import io.tidewater.table.page.Blocks;
+import io.tidewater.table.vector.Lanes;
 import io.tidewater.table.vector.Bits;
 import java.util.Arrays;
 import java.util.function.IntPredicate;
@@ -117,6 +119,14 @@ public final class Selection {
         }
     }
 
+    /** Copies the values of the selected rows from one to another, out of those of the block that has both. */
+    void keep(int first, int last, long[] ofBlock, long[] into, int at) {
+        for (int w = first >>> 6, next = at; w <= last >>> 6; w++) {
+            long word = words[w] & (w == first >>> 6 ? -1L << first : -1) & (w == last >>> 6 ? -1L >>> ~last : -1);
+            next = Lanes.BEST.keep(word, ofBlock, (w << 6) % Blocks.ROWS, into, next);
+        }
+    }
+
     /** How many rows there are, selected or not. */
     public int size() {
         return size;
@@ -134,17 +144,8 @@ public final class Selection {
         int next = 0;
         for (int w = first >>> 6; w < words.length && next < rows.length; w++) {
             long rest = w == first >>> 6 ? words[w] & (-1L << first) : words[w];
-            int count = Math.min(Long.bitCount(rest), rows.length - next);
-            if (count == Long.SIZE) {
-                for (int bit = 0; bit < Long.SIZE; bit++) {
-                    rows[next + bit] = (w << 6) + bit;
-                }
-                next += count;
-            } else {
-                for (int end = next + count; rest != 0 && next != end; rest &= rest - 1) {
-                    rows[next++] = (w << 6) + Long.numberOfTrailingZeros(rest);
-                }
-            }
+            int room = rows.length - next;
+            next = Lanes.BEST.rowsOf(room < Long.SIZE ? Long.expand((1L << room) - 1, rest) : rest, w << 6, rows, next);
         }
         return next;
     }

@@ -134,7 +134,7 @@ record FoundScan(Split split, List<Hit> hits, long estimatedRows, TableView view
                 for (int next = 0, count;
                         (count = hit.selection().rowsFrom(next, rows)) > 0;
                         next = rows[count - 1] + 1) {
-                    action.accept(values.take(rows, count, buffer), count);
+                    action.accept(values.take(hit.selection(), rows, count, buffer), count);
                 }
             };
         });

@@ -45,7 +45,7 @@ final class Sieve {
                         .map(group)
                         .map(column -> rows.length == column.size()
                                 ? column.vector()
-                                : column.take(rows, rows.length, new VectorBuffer()))
+                                : column.take(selection, rows, rows.length, new VectorBuffer()))
                         .toList()));
         long[] kept = Bits.allocate(selection.size());
         for (int place : passing) {

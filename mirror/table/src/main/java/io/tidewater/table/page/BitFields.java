@@ -1,5 +1,6 @@
 package io.tidewater.table.page;
 
+import io.tidewater.table.vector.Lanes;
 import io.tidewater.table.codec.ByteOutput;
 import io.tidewater.table.codec.Words;
 import java.util.Arrays;
@@ -55,11 +56,12 @@ final class BitFields {
     /** Gives so many fields from a byte on, each plus the base. A load and its check cost more than a shift, so each load gives several. */
     static void unpack(byte[] bytes, int start, int width, long base, int count, long[] into, int at) {
         long mask = mask(width);
-        int done = 0;
         if (width == 0) {
             Arrays.fill(into, at, at + count, base);
             return;
-        } else if (width <= MOST_UNALIGNED_BITS / 4) {
+        }
+        int done = Lanes.BEST.unpack(bytes, start, width, base, count, into, at);
+        if (width <= MOST_UNALIGNED_BITS / 4) {
             for (; done < count - 3; done += 4) {
                 long word = get(bytes, start, done * width, -1);
                 into[at + done] = base + (word & mask);

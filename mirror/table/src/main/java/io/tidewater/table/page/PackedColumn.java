@@ -1,5 +1,6 @@
 package io.tidewater.table.page;
 
+import io.tidewater.table.vector.Lanes;
 import static java.util.Objects.requireNonNull;
 
 import io.tidewater.table.codec.Words;
@@ -132,9 +133,7 @@ public final class PackedColumn {
         int at = into.size();
         int[] codes = into.addCodes(table, count);
         if (translation == null) {
-            for (int i = 0; i < count; i++) {
-                codes[at + i] = (int) stored[i];
-            }
+            Lanes.BEST.narrow(stored, count, codes, at);
         } else {
             for (int i = 0; i < count; i++) {
                 codes[at + i] = translation[(int) stored[i]];
