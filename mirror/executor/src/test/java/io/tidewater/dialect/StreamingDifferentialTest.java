@@ -128,6 +128,20 @@ class StreamingDifferentialTest {
     }
 
     @Test
+    void columnsThatAPrimaryKeyDecidesAreShownForEachGroup() {
+        assertStreamedAlike(
+                drawn(
+                        QUERIES / 5,
+                        random -> "SELECT p.region, c.flag, p.id, k.name, p.weight, k.id, %s %s GROUP BY %s"
+                                .formatted(
+                                        aggregate(random),
+                                        from(random),
+                                        pick(
+                                                random,
+                                                "1, 2, 3, 4, 5, 6; ROLLUP (1, 2, 3, 4, 5, 6); GROUPING SETS ((1, 3), (4, 5, 6), (2, 5, 3))"))));
+    }
+
+    @Test
     void childrenAreStreamedFromThePaddedSideOfAJoin() {
         assertChildrenStreamedAlike(
                 drawn(

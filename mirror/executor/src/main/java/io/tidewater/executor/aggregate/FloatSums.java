@@ -1,7 +1,5 @@
 package io.tidewater.executor.aggregate;
 
-import io.tidewater.executor.vector.Selections;
-import io.tidewater.executor.vector.Arena;
 import io.tidewater.base.Work;
 import io.tidewater.dialect.function.FloatAggregates;
 import io.tidewater.dialect.type.Kind;
@@ -9,7 +7,9 @@ import io.tidewater.dialect.type.SqlType;
 import io.tidewater.dialect.value.ExactSum;
 import io.tidewater.dialect.value.Footprint;
 import io.tidewater.executor.vector.Appender;
+import io.tidewater.executor.vector.Arena;
 import io.tidewater.executor.vector.LongValues;
+import io.tidewater.executor.vector.Selections;
 import io.tidewater.executor.vector.StateCodec;
 import io.tidewater.executor.vector.Vector;
 import io.tidewater.pgsql.PgException;
@@ -80,7 +80,8 @@ final class FloatSums extends Totals {
         int rowBits = Integer.SIZE - Integer.numberOfLeadingZeros(batch.size - 1);
         long span = (greatest >>> FRACTION_BITS) - (least >>> FRACTION_BITS);
         if (batch.hasManyRowsForEach() && span + 2L * rowBits <= FRACTION_BITS) {
-            addInHalves(bits, batch, Math.scalb(1.5, Math.getExponent(Double.longBitsToDouble(greatest)) + rowBits + 2));
+            addInHalves(
+                    bits, batch, Math.scalb(1.5, Math.getExponent(Double.longBitsToDouble(greatest)) + rowBits + 2));
             return;
         }
         for (int row = 0; row < batch.size; row++) {
@@ -96,7 +97,7 @@ final class FloatSums extends Totals {
         int[] groupOfRow = batch.ofRows;
         int shift = batch.laneBits();
         int lane = (1 << shift) - 1;
-        long[] halves = Arena.zeroLongs(2 * batch.count << shift);
+        long[] halves = Arena.zeroLongs(batch.count << (shift + 1));
         for (int row = 0, size = batch.size; row < size; row++) {
             double term = Double.longBitsToDouble(bits[row]);
             double high = (term + splitter) - splitter;
@@ -104,7 +105,7 @@ final class FloatSums extends Totals {
             halves[at] = Double.doubleToRawLongBits(Double.longBitsToDouble(halves[at]) + high);
             halves[at + 1] = Double.doubleToRawLongBits(Double.longBitsToDouble(halves[at + 1]) + (term - high));
         }
-        for (int at = 0; at < 2 * batch.count << shift; at++) {
+        for (int at = 0; at < batch.count << (shift + 1); at++) {
             if (halves[at] != 0) {
                 addUsual(at >> (shift + 1), Double.longBitsToDouble(halves[at]));
             }

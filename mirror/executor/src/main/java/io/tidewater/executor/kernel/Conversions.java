@@ -5,6 +5,7 @@ import io.tidewater.dialect.type.Kind;
 import io.tidewater.dialect.type.SqlType;
 import io.tidewater.dialect.value.TimeSteps;
 import io.tidewater.dialect.value.Timestamps;
+import io.tidewater.executor.vector.Arena;
 import io.tidewater.executor.vector.LongValues;
 import io.tidewater.executor.vector.Representation;
 import io.tidewater.executor.vector.Unscaled;
@@ -73,14 +74,21 @@ final class Conversions {
     }
 
     private static LongValues toDoubles(LongValues values) {
-        if (values.scale() == 0) {
-            return mapped(Representation.FLOAT, values, whole -> Double.doubleToRawLongBits((double) whole));
-        }
         double unit = (double) Unscaled.powerOfTen(values.scale());
-        return mapped(
-                Representation.FLOAT,
-                values,
-                digits -> Double.doubleToRawLongBits((double) DecimalKernels.below(EXACT_AS_DOUBLE, digits) / unit));
+        if (values.scale() > 0 && values.magnitude() >= EXACT_AS_DOUBLE) {
+            return mapped(
+                    Representation.FLOAT,
+                    values,
+                    digits ->
+                            Double.doubleToRawLongBits((double) DecimalKernels.below(EXACT_AS_DOUBLE, digits) / unit));
+        }
+        long[] digits = values.values();
+        long[] bits = Arena.longs(values.size());
+        // The compiler makes vector instructions of this loop.
+        for (int row = 0, size = values.size(); row < size; row++) {
+            bits[row] = Double.doubleToRawLongBits((double) digits[row] / unit);
+        }
+        return new LongValues(Representation.FLOAT, values.size(), bits, values.nulls());
     }
 
     /** A kernel's result in the form of its type. Null if it may be out of range. */

@@ -1,6 +1,5 @@
 package io.tidewater.executor.kernel;
 
-import io.tidewater.table.vector.Lanes;
 import io.tidewater.dialect.plan.Comparison;
 import io.tidewater.dialect.value.ValueOrder;
 import io.tidewater.executor.vector.Arena;
@@ -10,6 +9,7 @@ import io.tidewater.executor.vector.Representation;
 import io.tidewater.executor.vector.Selections;
 import io.tidewater.executor.vector.Vector;
 import io.tidewater.table.vector.Bits;
+import io.tidewater.table.vector.BulkLoops;
 import java.math.RoundingMode;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -71,9 +71,9 @@ final class OrderKernels {
         for (int row = 0; row < size; row += Long.SIZE) {
             int some = Math.min(Long.SIZE, size - row);
             long bits = (ofEqual ? -1L >>> -some : 0)
-                    ^ (lessDiffers ? Lanes.BEST.less(lefts, rights, row, some) : 0)
-                    ^ (greaterDiffers ? Lanes.BEST.less(/* lefts= */ rights, /* rights= */ lefts, row, some) : 0);
-            count = Lanes.BEST.rowsOf(bits, row, rows, count);
+                    ^ (lessDiffers ? BulkLoops.best().less(lefts, rights, row, some) : 0)
+                    ^ (greaterDiffers ? BulkLoops.best().less(/* lefts= */ rights, /* rights= */ lefts, row, some) : 0);
+            count = BulkLoops.best().rowsOf(bits, row, rows, count);
         }
         return Selections.first(rows, count);
     }
@@ -91,8 +91,8 @@ final class OrderKernels {
         int[] rows = Arena.atLeastInts(size);
         int count = 0;
         for (int row = 0; row < size; row += Long.SIZE) {
-            long bits = Lanes.BEST.within(values, row, Math.min(Long.SIZE, size - row), first, last - first);
-            count = Lanes.BEST.rowsOf(bits, row, rows, count);
+            long bits = BulkLoops.best().within(values, row, Math.min(Long.SIZE, size - row), first, last - first);
+            count = BulkLoops.best().rowsOf(bits, row, rows, count);
         }
         return Selections.first(rows, count);
     }

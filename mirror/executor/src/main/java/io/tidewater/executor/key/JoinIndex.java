@@ -3,6 +3,7 @@ package io.tidewater.executor.key;
 import io.tidewater.executor.vector.LongValues;
 import io.tidewater.executor.vector.Selections;
 import io.tidewater.executor.vector.Vector;
+import io.tidewater.table.vector.BulkLoops;
 import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -30,9 +31,8 @@ public final class JoinIndex {
         }
         long[] values = longs.values();
         int stretches = 1;
-        for (int row = 1, size = key.size(); row < size; row++) {
-            long change = values[row] ^ values[row - 1];
-            stretches += (int) ((change | -change) >>> 63);
+        for (int row = 1; row < key.size(); row += Long.SIZE) {
+            stretches += Long.bitCount(BulkLoops.best().breaks(values, row, Math.min(Long.SIZE, key.size() - row), 0));
         }
         return stretches;
     }

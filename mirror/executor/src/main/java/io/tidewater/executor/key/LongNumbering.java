@@ -1,16 +1,16 @@
 package io.tidewater.executor.key;
 
 import io.tidewater.table.vector.Bits;
+import io.tidewater.table.vector.KeySpacing;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** Numbers distinct longs from 0, in the order in which they are added. While they lie close together, each is an array's index. */
 final class LongNumbering {
-    private static final long MULTIPLIER = 0x9e3779b97f4a7c15L;
     private static final int LEAST_ROOM = 32;
-    private static final int NEIGHBOUR_BITS = 5;
 
     private final Density density;
+    private final KeySpacing spacing = new KeySpacing();
 
     /** One more than the number of each key, or 0 at a free place. */
     private int[] places = {};
@@ -98,15 +98,17 @@ final class LongNumbering {
     private int addHashed(long[] keys, long[] values, int from, int to, int[] numbers) {
         for (int row = from; row < to; ) {
             long value = values[row];
-            int place = placeOf(value, keys);
-            if (places[place] == 0) {
+            int number = numberOf(value, keys);
+            if (number < 0) {
                 if (count >= keys.length) {
                     return row;
                 }
-                keys[count] = value;
-                places[place] = ++count;
+                number = count++;
+                keys[number] = value;
+                if (!place(number, keys)) {
+                    hash(keys, 0);
+                }
             }
-            int number = places[place] - 1;
             do {
                 numbers[row++] = number;
             } while (row < to && values[row] == value);
@@ -139,9 +141,7 @@ final class LongNumbering {
     private void findHashed(long[] keys, long[] values, int size, int[] numbers) {
         for (int row = 0, next = 0; row < size; ) {
             long value = values[row];
-            int number = next < count && next != numberOfNull && keys[next] == value
-                    ? next
-                    : places[placeOf(value, keys)] - 1;
+            int number = next < count && next != numberOfNull && keys[next] == value ? next : numberOf(value, keys);
             next = number + 1;
             do {
                 numbers[row++] = number;
@@ -149,16 +149,29 @@ final class LongNumbering {
         }
     }
 
-    /** Neighbouring keys have neighbouring places, so sorted ones seldom wait for memory. If those are taken, they all move on alike. */
-    private int placeOf(long key, long[] keys) {
+    private int numberOf(long key, long[] keys) {
         int mask = places.length - 1;
-        long mixed = (key >>> NEIGHBOUR_BITS) * MULTIPLIER;
-        mixed = (mixed ^ (mixed >>> 32)) * MULTIPLIER;
-        int place = ((int) (mixed >>> 32) + (int) key) & mask;
-        while (places[place] != 0 && keys[places[place] - 1] != key) {
-            place = (place + ((int) (mixed >>> 8) | 1)) & mask;
+        int home = spacing.home(key);
+        for (int step = 0, number;
+                step <= spacing.mostSteps() && (number = places[(home + step) & mask] - 1) >= 0;
+                step++) {
+            if (keys[number] == key) {
+                return number;
+            }
         }
-        return place;
+        return -1;
+    }
+
+    /** Returns false if the keys now crowd. */
+    private boolean place(int number, long[] keys) {
+        int mask = places.length - 1;
+        int home = spacing.home(keys[number]);
+        int step = 0;
+        while (places[(home + step) & mask] != 0) {
+            step++;
+        }
+        places[(home + step) & mask] = number + 1;
+        return spacing.note(step);
     }
 
     /** By their numbers, in an array that may be longer. */
@@ -205,16 +218,21 @@ final class LongNumbering {
                 }
             }
         } else if (hashedKeys == null || count >= hashedKeys.length) {
-            hash(Arrays.copyOf(keys, density.roomAfter(Math.max(count, LEAST_ROOM))));
+            int room = density.roomAfter(Math.max(count, LEAST_ROOM));
+            double share = Math.min(1, ((double) count + to - from) / room);
+            hash(Arrays.copyOf(keys, room), least < greatest ? (long) (span / share) : 0);
         }
     }
 
-    private void hash(long[] keys) {
+    /** @param span see {@link KeySpacing#reset} */
+    private void hash(long[] keys, long span) {
         hashedKeys = keys;
         places = new int[Density.hashPlaces(keys.length)];
+        spacing.reset(places.length, span);
         for (int number = 0; number < count; number++) {
-            if (number != numberOfNull) {
-                places[placeOf(keys[number], keys)] = number + 1;
+            if (number != numberOfNull && !place(number, keys)) {
+                hash(keys, 0);
+                return;
             }
         }
     }

@@ -1,7 +1,5 @@
 package io.tidewater.executor.operator;
 
-import java.util.Comparator;
-import java.util.HashSet;
 import com.google.common.collect.Lists;
 import io.tidewater.base.Work;
 import io.tidewater.dialect.plan.Aggregate;
@@ -24,6 +22,8 @@ import io.tidewater.table.codec.ByteInput;
 import io.tidewater.table.codec.ByteOutput;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -76,9 +76,16 @@ final class GroupBy implements Operator, Folding {
                 .map(set -> {
                     Set<Slot> decided = decidedAmong(set, grouping.from());
                     return new GroupingSet(
-                            set.stream().sorted(Comparator.comparing(decided::contains)).map(keySlots::indexOf).toList(),
-                            (int) set.stream().filter(key -> !decided.contains(key)).count(),
-                            marks.stream().map(call -> mark((Aggregate) call.value(), set)).toList());
+                            set.stream()
+                                    .sorted(Comparator.comparing(decided::contains))
+                                    .map(keySlots::indexOf)
+                                    .toList(),
+                            (int) set.stream()
+                                    .filter(key -> !decided.contains(key))
+                                    .count(),
+                            marks.stream()
+                                    .map(call -> mark((Aggregate) call.value(), set))
+                                    .toList());
                 })
                 .toList();
         slots = Project.slotsOf(
@@ -94,7 +101,9 @@ final class GroupBy implements Operator, Folding {
             List<Integer> primaryKey = scan.table().primaryKey();
             List<Slot> own = scan.slots().stream().filter(keys::contains).toList();
             if (Lists.transform(own, slot -> scan.column(slot).id()).containsAll(primaryKey)) {
-                own.stream().filter(slot -> !primaryKey.contains(scan.column(slot).id())).forEach(decided::add);
+                own.stream()
+                        .filter(slot -> !primaryKey.contains(scan.column(slot).id()))
+                        .forEach(decided::add);
             }
         }
         return decided;

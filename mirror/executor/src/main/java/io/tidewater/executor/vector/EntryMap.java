@@ -1,6 +1,5 @@
 package io.tidewater.executor.vector;
 
-import io.tidewater.table.vector.Bits;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -54,26 +53,34 @@ public final class EntryMap {
         if (from == values.size()) {
             return;
         }
-        int[] fresh = values.nulls() == null && hasPlaceForEach()
-                ? mapClose(codes, from, values.size(), numbers)
-                : mapAny(values, codes, from, numbers);
-        if (fresh.length == 0) {
+        int[] open = Arena.atLeastInts(values.size() - from);
+        int[] fresh = Arena.atLeastInts(values.size() - from);
+        int openCount = 0;
+        int freshCount = 0;
+        for (int i = 0, missed = mapRest(values, from, numbers, open); i < missed; i++) {
+            int row = open[i];
+            numbers[row] = values.isNull(row) ? ofNull(NEW + freshCount) : ofEntry(codes[row], NEW + freshCount);
+            fresh[freshCount] = row;
+            freshCount += numbers[row] == NEW + freshCount ? 1 : 0;
+            open[openCount] = row;
+            openCount += (numbers[row] + 1) >>> 31;
+        }
+        if (freshCount == 0) {
             return;
         }
         // If that fails, entries have places but no numbers.
         forget();
-        int[] given = numbersOf.apply(fresh);
+        int[] given = numbersOf.apply(Selections.first(fresh, freshCount));
         dictionary = values.dictionary();
-        for (int i = 0; i < fresh.length; i++) {
+        for (int i = 0; i < freshCount; i++) {
             if (values.isNull(fresh[i])) {
                 numberOfNull = given[i];
             } else {
                 places[placeOf(codes[fresh[i]])] = placeFor(codes[fresh[i]], given[i]);
             }
         }
-        for (int row = fresh[0]; row < values.size(); row++) {
-            int isNew = (numbers[row] + 1) >> 31;
-            numbers[row] = (given[(numbers[row] - NEW) & isNew] & isNew) | (numbers[row] & ~isNew);
+        for (int i = 0; i < openCount; i++) {
+            numbers[open[i]] = given[numbers[open[i]] - NEW];
         }
     }
 
@@ -109,53 +116,41 @@ public final class EntryMap {
         return to;
     }
 
-    /** Gives each new entry a place, and returns the first row of each. Half of the rows may be such, so it has no branch. */
-    private int[] mapClose(int[] codes, int from, int to, int[] numbers) {
-        int[] fresh = Arena.atLeastInts(to);
-        int count = 0;
+    /** The same for all further rows, of which it lists and counts those that it has missed. Many may be, so it has no branch. */
+    private int mapRest(Codes values, int from, int[] numbers, int[] missed) {
+        int[] codes = values.codes();
+        long[] nulls = values.nulls();
         long[] known = places;
-        for (int row = from; row < to; row++) {
+        int mask = known.length - 1;
+        int first = (int) firstTag;
+        int count = 0;
+        for (int row = from, size = values.size(); row < size; row++) {
             int code = codes[row];
-            long isNew = ((known[code] >>> Integer.SIZE) - firstTag) >> 63;
-            long place = (placeFor(code, NEW + count) & isNew) | (known[code] & ~isNew);
-            known[code] = place;
+            long place = known[code & mask];
+            int off = ((int) (place >>> Integer.SIZE) ^ (first + code))
+                    | (nulls == null ? 0 : (int) (nulls[row >>> 6] >>> row) & 1);
             numbers[row] = (int) place;
-            fresh[count] = row;
-            count -= (int) isNew;
+            missed[count] = row;
+            count += (off | -off) >>> 31;
         }
-        used += count;
-        return Selections.first(fresh, count);
+        return count;
     }
 
-    /** The same among nulls and displaced entries. */
-    private int[] mapAny(Codes values, int[] codes, int from, int[] numbers) {
-        int size = values.size();
-        int[] fresh = Arena.atLeastInts(size);
-        int count = 0;
-        for (int row = from; row < size; row++) {
-            int end = values.nulls() == null ? size : Bits.nextSet(values.nulls(), row, size);
-            for (; (row = mapKnown(codes, row, end, numbers)) < end; row++) {
-                int at = placeOf(codes[row]);
-                if (isTaken(places[at])) {
-                    numbers[row] = (int) places[at];
-                    continue;
-                }
-                numbers[row] = NEW + count;
-                places[at] = placeFor(codes[row], NEW + count);
-                fresh[count++] = row;
-                used++;
-                growIfCrowded();
-            }
-            if (row < size) {
-                if (!knowsNull) {
-                    knowsNull = true;
-                    numberOfNull = NEW + count;
-                    fresh[count++] = row;
-                }
-                numbers[row] = numberOfNull;
-            }
+    private int ofNull(int ifNew) {
+        numberOfNull = knowsNull ? numberOfNull : ifNew;
+        knowsNull = true;
+        return numberOfNull;
+    }
+
+    private int ofEntry(int code, int ifNew) {
+        int at = placeOf(code);
+        if (isTaken(places[at])) {
+            return (int) places[at];
         }
-        return Selections.first(fresh, count);
+        places[at] = placeFor(code, ifNew);
+        used++;
+        growIfCrowded();
+        return ifNew;
     }
 
     private long placeFor(int code, int number) {

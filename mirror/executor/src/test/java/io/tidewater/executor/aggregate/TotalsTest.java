@@ -93,6 +93,36 @@ class TotalsTest {
     }
 
     @Test
+    void aBlockOfFloatsIsSummedExactlyWhateverTheSpanOfItsTerms() {
+        var random = new Random(1);
+        for (int round = 0; round < 400; round++) {
+            int span = round % 50;
+            int least = round % 7 == 0 ? -1070 : random.nextInt(-200, 200);
+            int groups = 1 + random.nextInt(12);
+            int[] groupOfRow = random.ints(round % 2 == 0 ? 2048 : 100 + random.nextInt(3000), 0, groups)
+                    .toArray();
+            double lowest = round % 3 == 0 ? -2 : 1.9;
+            List<Double> terms = random.doubles(groupOfRow.length, lowest, 2)
+                    .mapToObj(term -> Math.scalb(term, least + (random.nextInt(9) == 0 ? 0 : span)) + 0.0)
+                    .toList();
+            Totals sums = Totals.of(call(AggregateFunction.FLOAT_SUM, SqlType.FLOAT8, SqlType.FLOAT8), groups);
+            sums.add(List.of(Vector.of(SqlType.FLOAT8, terms)), groupOfRow);
+
+            // Only an exact sum leaves just each group's first term.
+            Double[] firsts = new Double[groups];
+            for (int row = 0; row < groupOfRow.length; row++) {
+                if (firsts[groupOfRow[row]] == null) {
+                    firsts[groupOfRow[row]] = terms.get(row);
+                } else {
+                    sums.subtract(
+                            List.of(Vector.of(SqlType.FLOAT8, List.of(terms.get(row)))), new int[] {groupOfRow[row]});
+                }
+            }
+            assertThat(values(sums)).as("round %d", round).containsExactly((Object[]) firsts);
+        }
+    }
+
+    @Test
     void statesOfTooManyGroupsAreRefusedByTheAccount() {
         Aggregate sum = call(AggregateFunction.SUM, SqlType.INT8, SqlType.INT4);
         try (var _ = new SmallBudget(1 << 20)) {

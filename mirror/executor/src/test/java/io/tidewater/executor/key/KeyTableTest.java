@@ -2,13 +2,19 @@ package io.tidewater.executor.key;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Lists;
+import com.google.common.primitives.Longs;
 import io.tidewater.dialect.type.SqlType;
 import io.tidewater.executor.vector.Representation;
 import io.tidewater.executor.vector.Vector;
+import io.tidewater.scan.page.JoinKeys;
+import io.tidewater.table.vector.LongVector;
 import java.math.BigDecimal;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -80,6 +86,46 @@ class KeyTableTest {
         halves.getFirst().addAll(halves.getLast(), IntStream.range(0, groups).toArray(), groups);
 
         assertThat(halves.getFirst().counts(groups)).isEqualTo(counts);
+    }
+
+    /** Keys that are spread evenly keep their order in a hash table, and any others must not crowd in it. */
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void sparseKeysAreFoundHoweverTheyCluster(long seed) {
+        var random = new Random(seed);
+        Set<Long> keys = new LinkedHashSet<>();
+        for (long key = random.nextLong(), cluster = 0;
+                cluster <= seed % 4;
+                cluster++, key += 1L << random.nextInt(60)) {
+            long gap = 1L << random.nextInt(24);
+            for (int i = random.nextInt(5000); i >= 0; i--) {
+                key += seed % 3 == 0 ? gap : 1 + random.nextLong(gap);
+                keys.add(key);
+            }
+        }
+        List<Long> held = List.copyOf(keys);
+        List<Long> sought =
+                held.stream().flatMap(key -> Stream.of(key, key + 1)).toList();
+        Vector heldKeys = Vector.of(SqlType.INT8, held);
+        Vector soughtKeys = Vector.of(SqlType.INT8, sought);
+
+        Partners found = new JoinIndex(List.of(heldKeys), 0).prober().apply(List.of(soughtKeys));
+        var ofScans = new JoinKeys(true, random.nextBoolean() ? held.size() : 0);
+        Lists.partition(held, 700).forEach(some -> ofScans.addAll(LongVector.of(Longs.toArray(some)), some.size()));
+        var marked = new BitSet();
+        int ofSuccessors = ofScans.mark(
+                LongVector.of(held.stream().mapToLong(key -> key + 1).toArray()), held.size(), marked);
+
+        assertThat(IntStream.range(0, sought.size())
+                        .mapToObj(row -> found.count(row) == 0 ? null : held.get(found.partner(row, 0)))
+                        .toList())
+                .isEqualTo(sought.stream()
+                        .map(key -> keys.contains(key) ? key : null)
+                        .toList());
+        assertThat(ofSuccessors)
+                .isEqualTo(held.stream().filter(key -> keys.contains(key + 1)).count());
+        assertThat(ofSuccessors + ofScans.mark(LongVector.of(Longs.toArray(held)), held.size(), marked))
+                .isEqualTo(held.size());
     }
 
     private static List<Vector> next(List<Source> sources, int size) {

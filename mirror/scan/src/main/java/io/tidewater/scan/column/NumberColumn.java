@@ -1,12 +1,12 @@
 package io.tidewater.scan.column;
 
-import io.tidewater.table.vector.Lanes;
 import io.tidewater.scan.cache.Pieces;
 import io.tidewater.table.codec.ByteOutput;
 import io.tidewater.table.page.Blocks;
 import io.tidewater.table.page.PackedNumbers;
 import io.tidewater.table.schema.ValueOrder;
 import io.tidewater.table.vector.Bits;
+import io.tidewater.table.vector.BulkLoops;
 import io.tidewater.table.vector.LongVector;
 import java.util.Arrays;
 import java.util.function.Supplier;
@@ -160,7 +160,7 @@ final class NumberColumn implements DecodedColumn {
             for (int at = 0, end; at < count; at = end) {
                 end = endOfBlock(rows, at, count, ascending);
                 read(among, rows, at, end, space, wide, 0);
-                Lanes.BEST.narrow(wide, end - at, codes, at);
+                BulkLoops.best().narrow(wide, end - at, codes, at);
             }
             return bytes.nulls(rows, count, space);
         }

@@ -1,6 +1,6 @@
 package io.tidewater.scan.column;
 
-import io.tidewater.table.vector.Lanes;
+import io.tidewater.table.vector.BulkLoops;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,7 +42,9 @@ final class NumberTests {
     }
 
     private static long between(long low, long width, long[] ranks, int base, long word) {
-        return word == 0 ? 0 : word & Lanes.BEST.within(ranks, base, Math.min(Long.SIZE, ranks.length - base), low, width);
+        return word == 0
+                ? 0
+                : word & BulkLoops.best().within(ranks, base, Math.min(Long.SIZE, ranks.length - base), low, width);
     }
 
     private static long members(RankBitmap set, long[] ranks, int base, long word) {

@@ -1,8 +1,8 @@
 package io.tidewater.scan.column;
 
 import io.tidewater.table.page.Blocks;
-import io.tidewater.table.vector.Lanes;
 import io.tidewater.table.vector.Bits;
+import io.tidewater.table.vector.BulkLoops;
 import java.util.Arrays;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
@@ -123,7 +123,7 @@ public final class Selection {
     void keep(int first, int last, long[] ofBlock, long[] into, int at) {
         for (int w = first >>> 6, next = at; w <= last >>> 6; w++) {
             long word = words[w] & (w == first >>> 6 ? -1L << first : -1) & (w == last >>> 6 ? -1L >>> ~last : -1);
-            next = Lanes.BEST.keep(word, ofBlock, (w << 6) % Blocks.ROWS, into, next);
+            next = BulkLoops.best().keep(word, ofBlock, (w << 6) % Blocks.ROWS, into, next);
         }
     }
 
@@ -145,7 +145,8 @@ public final class Selection {
         for (int w = first >>> 6; w < words.length && next < rows.length; w++) {
             long rest = w == first >>> 6 ? words[w] & (-1L << first) : words[w];
             int room = rows.length - next;
-            next = Lanes.BEST.rowsOf(room < Long.SIZE ? Long.expand((1L << room) - 1, rest) : rest, w << 6, rows, next);
+            next = BulkLoops.best().rowsOf(
+                    room < Long.SIZE ? Long.expand((1L << room) - 1, rest) : rest, w << 6, rows, next);
         }
         return next;
     }

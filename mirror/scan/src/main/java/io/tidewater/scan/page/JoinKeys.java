@@ -9,6 +9,7 @@ import io.tidewater.table.codec.Words;
 import io.tidewater.table.schema.ValueOrder;
 import io.tidewater.table.vector.BytesVector;
 import io.tidewater.table.vector.ColumnVector;
+import io.tidewater.table.vector.KeySpacing;
 import io.tidewater.table.vector.LongVector;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -28,7 +29,8 @@ public final class JoinKeys {
     /** The number of a key plus one, by open addressing. At most half are in use. */
     private int[] slots = {};
 
-    private int shift;
+    private final KeySpacing spacing = new KeySpacing();
+    private int crowdings;
     private int size;
     private long least = Long.MAX_VALUE;
     private long greatest = Long.MIN_VALUE;
@@ -59,6 +61,10 @@ public final class JoinKeys {
 
     /** Adds the first so many rows. */
     public void addAll(ColumnVector vector, int count) {
+        if (size == 0 && count > 1 && vector instanceof LongVector(long[] values, long[] _)) {
+            spacing.reset(slots.length, (long)
+                    (Math.abs((double) values[count - 1] - values[0]) / (count - 1) * codes.length));
+        }
         for (int row = 0; row < count; row++) {
             if (!vector.isNull(row)) {
                 add(vector, row);
@@ -80,6 +86,10 @@ public final class JoinKeys {
             slots[slot] = size;
             least = Math.min(least, code);
             greatest = Math.max(greatest, code);
+            if (!spacing.note((slot - spacing.home(code)) & (slots.length - 1))) {
+                // The first keys may have come from all over their range.
+                arrange(crowdings++ == 0 ? greatest - least : 0);
+            }
         }
     }
 
@@ -105,7 +115,14 @@ public final class JoinKeys {
         if (guess < size && codes[guess] == code && hasBytes(guess, vector, row)) {
             return guess;
         }
-        return code < least || code > greatest ? -1 : slots[slotOf(code, vector, row)] - 1;
+        int mask = slots.length - 1;
+        int home = spacing.home(code);
+        for (int step = 0, key; step <= spacing.mostSteps() && (key = slots[(home + step) & mask] - 1) >= 0; step++) {
+            if (codes[key] == code && hasBytes(key, vector, row)) {
+                return key;
+            }
+        }
+        return -1;
     }
 
     /** Keeps the chosen rows of the stretches whose value is a key, and returns their number. */
@@ -165,7 +182,7 @@ public final class JoinKeys {
 
     /** The slot that has the value, or the free one where it belongs. */
     private int slotOf(long code, @Nullable ColumnVector vector, int row) {
-        int slot = home(code);
+        int slot = spacing.home(code);
         for (int key; (key = slots[slot]) != 0; slot = (slot + 1) & (slots.length - 1)) {
             if (codes[key - 1] == code && hasBytes(key - 1, vector, row)) {
                 break;
@@ -184,22 +201,32 @@ public final class JoinKeys {
                 && Words.equal(requireNonNull(data), offsets[key], strings.data(), strings.start(row), length);
     }
 
-    private int home(long code) {
-        return (int) ((code * 0x9E3779B97F4A7C15L) >>> shift);
-    }
-
     private void resize(int capacity) {
         Work.charge((long) BYTES_PER_KEY * (capacity - codes.length));
         codes = Arrays.copyOf(codes, capacity);
         offsets = data == null ? offsets : Arrays.copyOf(offsets, capacity + 1);
-        slots = new int[4 * Integer.highestOneBit(capacity - 1)];
-        shift = Long.numberOfLeadingZeros(slots.length - 1);
+        arrange(
+                size == 0 || crowdings > 1 || data != null
+                        ? 0
+                        : (long) ((double) (greatest - least) / size * capacity));
+    }
+
+    /** @param span see {@link KeySpacing#reset} */
+    private void arrange(long span) {
+        slots = new int[4 * Integer.highestOneBit(codes.length - 1)];
+        spacing.reset(slots.length, span);
+        int mask = slots.length - 1;
         for (int key = 0; key < size; key++) {
-            int slot = home(codes[key]);
-            while (slots[slot] != 0) {
-                slot = (slot + 1) & (slots.length - 1);
+            int home = spacing.home(codes[key]);
+            int step = 0;
+            while (slots[(home + step) & mask] != 0) {
+                step++;
             }
-            slots[slot] = key + 1;
+            slots[(home + step) & mask] = key + 1;
+            if (!spacing.note(step)) {
+                arrange(0);
+                return;
+            }
         }
     }
 }

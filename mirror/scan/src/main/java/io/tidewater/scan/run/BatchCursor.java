@@ -106,7 +106,9 @@ final class BatchCursor implements Scan.Cursor {
         List<ColumnVector> vectors = new ArrayList<>(columns.size());
         for (int i = 0; i < columns.size(); i++) {
             vectors.add(
-                    buffers == null ? columns.get(i).take(rows) : columns.get(i).take(selection, rows, count, buffers.get(i)));
+                    buffers == null
+                            ? columns.get(i).take(rows)
+                            : columns.get(i).take(selection, rows, count, buffers.get(i)));
         }
         return new Batch(count, vectors);
     }

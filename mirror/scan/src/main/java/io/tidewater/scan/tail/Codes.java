@@ -1,6 +1,7 @@
 package io.tidewater.scan.tail;
 
 import io.tidewater.table.codec.Words;
+import io.tidewater.table.vector.BulkLoops;
 import io.tidewater.table.vector.BytesVector;
 import io.tidewater.table.vector.ColumnVector;
 import io.tidewater.table.vector.LongVector;
@@ -46,10 +47,9 @@ public final class Codes {
         int stretches = 1;
         starts[0] = 0;
         if (vector instanceof LongVector(long[] values, long[] nulls) && nulls == null) {
-            for (int row = 1; row < count; row++) {
-                long differs = values[row] ^ values[row - 1];
-                starts[stretches] = row;
-                stretches += (int) ((differs | -differs) >>> 63);
+            for (int row = 1; row < count; row += Long.SIZE) {
+                long firsts = BulkLoops.best().breaks(values, row, Math.min(Long.SIZE, count - row), 0);
+                stretches = BulkLoops.best().rowsOf(firsts, row, starts, stretches);
             }
         } else {
             for (int row = 1; row < count; row++) {

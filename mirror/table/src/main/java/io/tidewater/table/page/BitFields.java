@@ -1,8 +1,8 @@
 package io.tidewater.table.page;
 
-import io.tidewater.table.vector.Lanes;
 import io.tidewater.table.codec.ByteOutput;
 import io.tidewater.table.codec.Words;
+import io.tidewater.table.vector.BulkLoops;
 import java.util.Arrays;
 
 /** Unsigned numbers of one width, end to end from the lowest bit. One load of eight bytes gives any of them. */
@@ -60,7 +60,7 @@ final class BitFields {
             Arrays.fill(into, at, at + count, base);
             return;
         }
-        int done = Lanes.BEST.unpack(bytes, start, width, base, count, into, at);
+        int done = BulkLoops.best().unpack(bytes, start, width, base, count, into, at);
         if (width <= MOST_UNALIGNED_BITS / 4) {
             for (; done < count - 3; done += 4) {
                 long word = get(bytes, start, done * width, -1);

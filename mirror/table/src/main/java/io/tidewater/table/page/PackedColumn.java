@@ -1,10 +1,10 @@
 package io.tidewater.table.page;
 
-import io.tidewater.table.vector.Lanes;
 import static java.util.Objects.requireNonNull;
 
 import io.tidewater.table.codec.Words;
 import io.tidewater.table.schema.Values;
+import io.tidewater.table.vector.BulkLoops;
 import org.jspecify.annotations.Nullable;
 
 /** One column of the page that a {@link PageReader} has open. Rows are counted from the start of their block. */
@@ -133,7 +133,7 @@ public final class PackedColumn {
         int at = into.size();
         int[] codes = into.addCodes(table, count);
         if (translation == null) {
-            Lanes.BEST.narrow(stored, count, codes, at);
+            BulkLoops.best().narrow(stored, count, codes, at);
         } else {
             for (int i = 0; i < count; i++) {
                 codes[at + i] = translation[(int) stored[i]];

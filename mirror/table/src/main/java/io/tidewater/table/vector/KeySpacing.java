@@ -36,7 +36,8 @@ public final class KeySpacing {
 
     public int home(long key) {
         long product = key * multiplier;
-        return (int) ((multiplier == SCATTERING ? (product ^ product >>> Integer.SIZE) * SCATTERING : product) >>> shift);
+        return (int)
+                ((multiplier == SCATTERING ? (product ^ (product >>> Integer.SIZE)) * SCATTERING : product) >>> shift);
     }
 
     /** No key lies further from its home. */

@@ -1,10 +1,10 @@
 package io.tidewater.table.vector;
 
-import static jdk.incubator.vector.VectorOperators.NE;
 import static jdk.incubator.vector.VectorOperators.I2L;
 import static jdk.incubator.vector.VectorOperators.L2I;
 import static jdk.incubator.vector.VectorOperators.LSHL;
 import static jdk.incubator.vector.VectorOperators.LSHR;
+import static jdk.incubator.vector.VectorOperators.NE;
 import static jdk.incubator.vector.VectorOperators.ULE;
 
 import java.util.stream.IntStream;
@@ -16,7 +16,7 @@ import jdk.incubator.vector.VectorShape;
 import jdk.incubator.vector.VectorSpecies;
 
 /** For AVX2 and AVX-512. A whole vector is stored wherever the target has room for it. */
-final class WideLanes extends Lanes {
+final class WideLoops extends BulkLoops {
     private static final VectorSpecies<Long> LONGS = LongVector.SPECIES_PREFERRED;
     private static final VectorSpecies<Integer> INTS = LONGS.withLanes(int.class);
     private static final VectorSpecies<Byte> BYTES = LONGS.withLanes(byte.class);
@@ -26,8 +26,11 @@ final class WideLanes extends Lanes {
     /** With fewer bits set in a word, taking them one by one is quicker. */
     private static final int FEW_BITS = 8;
 
-    static Lanes ifSupported() {
-        return LONGS.vectorBitSize() >= LEAST_BITS && System.getProperty("os.arch").equals("amd64") ? new WideLanes() : PLAIN;
+    static BulkLoops ifSupported() {
+        return LONGS.vectorBitSize() >= LEAST_BITS
+                        && System.getProperty("os.arch").equals("amd64")
+                ? new WideLoops()
+                : PLAIN;
     }
 
     /** A vector of ints takes whole bytes of fields. Each field is cut from the two ints in which it may lie. */
@@ -65,8 +68,11 @@ final class WideLanes extends Lanes {
         }
         int next = at;
         for (int bit = 0; bit < Long.SIZE; bit += INTS.length()) {
-            long part = word >>> bit & ((1L << INTS.length()) - 1);
-            IntVector.fromArray(INTS, PLACES, bit).add(first).compress(VectorMask.fromLong(INTS, part)).intoArray(rows, next);
+            long part = (word >>> bit) & ((1L << INTS.length()) - 1);
+            IntVector.fromArray(INTS, PLACES, bit)
+                    .add(first)
+                    .compress(VectorMask.fromLong(INTS, part))
+                    .intoArray(rows, next);
             next += Long.bitCount(part);
         }
         return next;
@@ -79,8 +85,10 @@ final class WideLanes extends Lanes {
         }
         int next = at;
         for (int bit = 0; bit < Long.SIZE; bit += LONGS.length()) {
-            long part = word >>> bit & ((1L << LONGS.length()) - 1);
-            LongVector.fromArray(LONGS, values, from + bit).compress(VectorMask.fromLong(LONGS, part)).intoArray(into, next);
+            long part = (word >>> bit) & ((1L << LONGS.length()) - 1);
+            LongVector.fromArray(LONGS, values, from + bit)
+                    .compress(VectorMask.fromLong(LONGS, part))
+                    .intoArray(into, next);
             next += Long.bitCount(part);
         }
         return next;
@@ -90,7 +98,8 @@ final class WideLanes extends Lanes {
     public void narrow(long[] values, int count, int[] into, int at) {
         int done = 0;
         for (; done <= count - LONGS.length(); done += LONGS.length()) {
-            ((IntVector) LongVector.fromArray(LONGS, values, done).convertShape(L2I, Half.INTS, 0)).intoArray(into, at + done);
+            ((IntVector) LongVector.fromArray(LONGS, values, done).convertShape(L2I, Half.INTS, 0))
+                    .intoArray(into, at + done);
         }
         for (; done < count; done++) {
             into[at + done] = (int) values[done];
@@ -104,7 +113,11 @@ final class WideLanes extends Lanes {
         }
         long bits = 0;
         for (int bit = 0; bit < Long.SIZE; bit += LONGS.length()) {
-            bits |= LongVector.fromArray(LONGS, values, from + bit).sub(low).compare(ULE, span).toLong() << bit;
+            bits |= LongVector.fromArray(LONGS, values, from + bit)
+                            .sub(low)
+                            .compare(ULE, span)
+                            .toLong()
+                    << bit;
         }
         return bits;
     }
@@ -117,7 +130,10 @@ final class WideLanes extends Lanes {
         long bits = 0;
         for (int bit = 0; bit < Long.SIZE; bit += LONGS.length()) {
             LongVector before = LongVector.fromArray(LONGS, values, from + bit - 1);
-            bits |= LongVector.fromArray(LONGS, values, from + bit).compare(NE, before.add(step)).toLong() << bit;
+            bits |= LongVector.fromArray(LONGS, values, from + bit)
+                            .compare(NE, before.add(step))
+                            .toLong()
+                    << bit;
         }
         return bits;
     }
@@ -129,13 +145,17 @@ final class WideLanes extends Lanes {
         }
         long bits = 0;
         for (int bit = 0; bit < Long.SIZE; bit += LONGS.length()) {
-            bits |= LongVector.fromArray(LONGS, lefts, from + bit).lt(LongVector.fromArray(LONGS, rights, from + bit)).toLong() << bit;
+            bits |= LongVector.fromArray(LONGS, lefts, from + bit)
+                            .lt(LongVector.fromArray(LONGS, rights, from + bit))
+                            .toLong()
+                    << bit;
         }
         return bits;
     }
 
     /** Apart, since the smallest vectors have no half. */
     private static final class Half {
-        static final VectorSpecies<Integer> INTS = VectorSpecies.of(int.class, VectorShape.forBitSize(LONGS.vectorBitSize() / 2));
+        static final VectorSpecies<Integer> INTS =
+                VectorSpecies.of(int.class, VectorShape.forBitSize(LONGS.vectorBitSize() / 2));
     }
 }

@@ -11,17 +11,17 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** Both forms of each loop, against plain models. */
-class LanesTest {
+class BulkLoopsTest {
     private static final int ROUNDS = 2000;
     private final Random random = new Random(1);
 
-    static List<Lanes> lanes() {
-        return List.of(Lanes.PLAIN, WideLanes.ifSupported());
+    static List<BulkLoops> loops() {
+        return List.of(BulkLoops.PLAIN, WideLoops.ifSupported());
     }
 
     @ParameterizedTest
-    @MethodSource("lanes")
-    void fieldsOfEveryWidthAreUnpackedWithinTheirArrays(Lanes lanes) {
+    @MethodSource("loops")
+    void fieldsOfEveryWidthAreUnpackedWithinTheirArrays(BulkLoops loops) {
         int unpacked = 0;
         for (int round = 0; round < ROUNDS; round++) {
             int width = 1 + round % 56;
@@ -32,7 +32,7 @@ class LanesTest {
             random.nextBytes(bytes);
             long[] into = new long[count + 3];
 
-            int done = lanes.unpack(bytes, start, width, base, count, into, 3);
+            int done = loops.unpack(bytes, start, width, base, count, into, 3);
 
             BitSet bits = BitSet.valueOf(bytes);
             long[] expected = new long[into.length];
@@ -42,32 +42,35 @@ class LanesTest {
             assertThat(into).isEqualTo(expected);
             unpacked += done;
         }
-        assertThat(unpacked > 0).isEqualTo(lanes instanceof WideLanes);
+        assertThat(unpacked > 0).isEqualTo(loops instanceof WideLoops);
     }
 
     @ParameterizedTest
-    @MethodSource("lanes")
-    void theBitsOfAWordChooseRowsAndValues(Lanes lanes) {
+    @MethodSource("loops")
+    void theBitsOfAWordChooseRowsAndValues(BulkLoops loops) {
         for (int round = 0; round < ROUNDS; round++) {
-            long word = round % 3 == 0 ? random.nextLong() >>> random.nextInt(64) : random.nextLong() | random.nextLong();
+            long word =
+                    round % 3 == 0 ? random.nextLong() >>> random.nextInt(64) : random.nextLong() | random.nextLong();
             int[] chosen = BitSet.valueOf(new long[] {word}).stream().toArray();
             int end = 5 + chosen.length;
             int[] rows = new int[end + random.nextInt(64)];
             long[] values = random.longs(128).toArray();
-            long[] expected = Arrays.stream(chosen).mapToLong(bit -> values[7 + bit]).toArray();
+            long[] expected =
+                    Arrays.stream(chosen).mapToLong(bit -> values[7 + bit]).toArray();
             long[] kept = round % 2 == 0 ? values : new long[rows.length];
 
-            assertThat(lanes.rowsOf(word, 1000, rows, 5)).isEqualTo(end);
-            assertThat(lanes.keep(word, values, 7, kept, 5)).isEqualTo(end);
+            assertThat(loops.rowsOf(word, 1000, rows, 5)).isEqualTo(end);
+            assertThat(loops.keep(word, values, 7, kept, 5)).isEqualTo(end);
 
-            assertThat(Arrays.copyOfRange(rows, 5, end)).isEqualTo(Arrays.stream(chosen).map(bit -> 1000 + bit).toArray());
+            assertThat(Arrays.copyOfRange(rows, 5, end))
+                    .isEqualTo(Arrays.stream(chosen).map(bit -> 1000 + bit).toArray());
             assertThat(Arrays.copyOfRange(kept, 5, end)).isEqualTo(expected);
         }
     }
 
     @ParameterizedTest
-    @MethodSource("lanes")
-    void comparisonsHoldAtTheEndsOfTheRange(Lanes lanes) {
+    @MethodSource("loops")
+    void comparisonsHoldAtTheEndsOfTheRange(BulkLoops loops) {
         for (int round = 0; round < ROUNDS; round++) {
             int count = random.nextBoolean() ? Long.SIZE : 1 + random.nextInt(Long.SIZE);
             long[] lefts = IntStream.range(0, count + 2).mapToLong(_ -> edgy()).toArray();
@@ -76,16 +79,22 @@ class LanesTest {
             long span = edgy();
             long within = 0;
             long less = 0;
+            long breaks = 0;
             for (int i = 0; i < count; i++) {
                 within |= Long.compareUnsigned(lefts[2 + i] - low, span) <= 0 ? 1L << i : 0;
+                breaks |= lefts[2 + i] != lefts[1 + i] + round % 2 ? 1L << i : 0;
                 less |= lefts[2 + i] < rights[2 + i] ? 1L << i : 0;
             }
             int[] narrow = new int[count + 1];
-            lanes.narrow(lefts, count, narrow, 1);
+            loops.narrow(lefts, count, narrow, 1);
 
-            assertThat(lanes.within(lefts, 2, count, low, span)).isEqualTo(within);
-            assertThat(lanes.less(lefts, rights, 2, count)).isEqualTo(less);
-            assertThat(Arrays.copyOfRange(narrow, 1, count + 1)).isEqualTo(Arrays.stream(lefts, 0, count).mapToInt(value -> (int) value).toArray());
+            assertThat(loops.within(lefts, 2, count, low, span)).isEqualTo(within);
+            assertThat(loops.breaks(lefts, 2, count, round % 2)).isEqualTo(breaks);
+            assertThat(loops.less(lefts, rights, 2, count)).isEqualTo(less);
+            assertThat(Arrays.copyOfRange(narrow, 1, count + 1))
+                    .isEqualTo(Arrays.stream(lefts, 0, count)
+                            .mapToInt(value -> (int) value)
+                            .toArray());
         }
     }
 

@@ -7,15 +7,21 @@ import java.lang.management.ManagementFactory;
  * The loops for which the processor's vector instructions pay, and which the compiler does not give them by itself. Each may leave
  * rubbish in its target beyond what it returns. See journal/kernels.md.
  */
-public sealed class Lanes permits WideLanes {
-    static final Lanes PLAIN = new Lanes();
+public sealed class BulkLoops permits WideLoops {
+    static final BulkLoops PLAIN = new BulkLoops();
 
-    /** {@link WideLanes} need Java's incubating module, and are a hundred times slower without the optimising compiler. */
-    public static final Lanes BEST = ModuleLayer.boot().findModule("jdk.incubator.vector").isPresent() && optimises()
-            ? WideLanes.ifSupported()
-            : PLAIN;
+    /** {@link WideLoops} need Java's incubating module, and are far slower without the optimising compiler. */
+    private static final class Best {
+        static final BulkLoops LOOPS = ModuleLayer.boot().findModule("jdk.incubator.vector").isPresent() && optimises()
+                ? WideLoops.ifSupported()
+                : PLAIN;
+    }
 
-    Lanes() {}
+    BulkLoops() {}
+
+    public static BulkLoops best() {
+        return Best.LOOPS;
+    }
 
     private static boolean optimises() {
         return ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class)
