@@ -145,8 +145,8 @@ public final class Selection {
         for (int w = first >>> 6; w < words.length && next < rows.length; w++) {
             long rest = w == first >>> 6 ? words[w] & (-1L << first) : words[w];
             int room = rows.length - next;
-            next = BulkLoops.best().rowsOf(
-                    room < Long.SIZE ? Long.expand((1L << room) - 1, rest) : rest, w << 6, rows, next);
+            next = BulkLoops.best()
+                    .rowsOf(room < Long.SIZE ? Long.expand((1L << room) - 1, rest) : rest, w << 6, rows, next);
         }
         return next;
     }

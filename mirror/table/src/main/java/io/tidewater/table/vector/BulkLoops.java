@@ -12,9 +12,10 @@ public sealed class BulkLoops permits WideLoops {
 
     /** {@link WideLoops} need Java's incubating module, and are far slower without the optimising compiler. */
     private static final class Best {
-        static final BulkLoops LOOPS = ModuleLayer.boot().findModule("jdk.incubator.vector").isPresent() && optimises()
-                ? WideLoops.ifSupported()
-                : PLAIN;
+        static final BulkLoops LOOPS =
+                ModuleLayer.boot().findModule("jdk.incubator.vector").isPresent() && optimises()
+                        ? WideLoops.ifSupported()
+                        : PLAIN;
     }
 
     BulkLoops() {}
