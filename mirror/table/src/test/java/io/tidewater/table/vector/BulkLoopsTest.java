@@ -49,8 +49,9 @@ class BulkLoopsTest {
     @MethodSource("loops")
     void theBitsOfAWordChooseRowsAndValues(BulkLoops loops) {
         for (int round = 0; round < ROUNDS; round++) {
-            long word =
-                    round % 3 == 0 ? random.nextLong() >>> random.nextInt(64) : random.nextLong() | (random.nextLong() << 1);
+            long word = round % 3 == 0
+                    ? random.nextLong() >>> random.nextInt(64)
+                    : random.nextLong() | (random.nextLong() << 1);
             int[] chosen = BitSet.valueOf(new long[] {word}).stream().toArray();
             int end = 5 + chosen.length;
             int[] rows = new int[end + random.nextInt(64)];
