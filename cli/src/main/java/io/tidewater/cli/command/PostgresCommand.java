@@ -5,6 +5,7 @@ import io.tidewater.base.Settings;
 import io.tidewater.base.UserError;
 import io.tidewater.cli.cluster.LocalCluster;
 import io.tidewater.cli.cluster.PostgresMirror;
+import io.tidewater.postgres.install.Installation;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -19,6 +20,7 @@ import picocli.CommandLine.Parameters;
         footer = {
             "%nExamples:",
             "  tidewater postgres check postgresql://me@localhost/shop",
+            "  tidewater postgres install --print",
             "  tidewater postgres uninstall"
         })
 public final class PostgresCommand {
@@ -43,8 +45,20 @@ public final class PostgresCommand {
                             paramLabel = "NAME",
                             defaultValue = "",
                             description = "The further source to set up, in place of the first.")
-                    String source) {
-        PostgresMirror.reinstall(open(folder), source);
+                    String source,
+            @Option(names = "--print", description = "Shows the SQL and changes nothing. It needs no cluster.")
+                    boolean print) {
+        if (!print) {
+            PostgresMirror.reinstall(open(folder), source);
+        } else if (LocalCluster.exists(folder.dir)) {
+            ClusterConfig config = open(folder).config();
+            System.out.print(Installation.printed(source.isEmpty() ? config : config.forSource(source)));
+        } else {
+            System.out.printf(
+                    "-- There is no cluster in %s, so this has the default settings and a made-up id.%n", folder.dir);
+            System.out.print(Installation.printed(ClusterConfig.generate(
+                    List.of(), Map.of(Settings.SOURCE_URL.name(), "postgresql://host/database"))));
+        }
     }
 
     @Command(

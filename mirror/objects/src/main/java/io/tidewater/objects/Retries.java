@@ -15,10 +15,18 @@ public final class Retries {
             .atMost(6)
             .withJitter();
 
+    /** Amazon S3 takes seconds to scale, and Cloudflare R2 allows a key one write a second. */
+    private static final Duration REST_WHEN_THROTTLED = Duration.ofMillis(1100);
+
     private Retries() {}
 
     public static <T> T call(Environment environment, Supplier<T> request) {
-        return POLICY.call(environment, request, StoreException.class, e -> !e.permanent());
+        return POLICY.call(environment, request, StoreException.class, e -> {
+            if (e instanceof StoreException.Throttled) {
+                environment.sleep(REST_WHEN_THROTTLED);
+            }
+            return !e.permanent();
+        });
     }
 
     /** Stores an object that a log entry is to name. See {@link #requireOwn}. */

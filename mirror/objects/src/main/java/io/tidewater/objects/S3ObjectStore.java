@@ -38,6 +38,7 @@ import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
 import software.amazon.awssdk.core.ResponseInputStream;
 import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.core.sync.RequestBody;
+import software.amazon.awssdk.http.HttpStatusCode;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.GetObjectResponse;
 import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
@@ -208,10 +209,14 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
 
     @Override
     public void delete(String key) {
-        call(
-                "DELETE " + key,
-                client -> client.deleteObject(
-                        request -> request.bucket(location.bucket()).key(location.prefix() + key)));
+        call("DELETE " + key, client -> {
+            try {
+                return client.deleteObject(
+                        request -> request.bucket(location.bucket()).key(location.prefix() + key));
+            } catch (NoSuchKeyException absent) {
+                return absent; // Amazon's answers as if it had been there, and some others do not.
+            }
+        });
     }
 
     public void register(Metrics metrics) {
@@ -302,19 +307,22 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
             return answer;
         } catch (S3Exception e) {
             int status = e.statusCode();
-            boolean permanent = status == HttpURLConnection.HTTP_FORBIDDEN
+            String code = e.awsErrorDetails().errorCode();
+            String message = "%s answered %s with %d %s: %s"
+                    .formatted(
+                            location.url(""),
+                            what,
+                            status,
+                            code,
+                            e.awsErrorDetails().errorMessage());
+            if (status == HttpStatusCode.THROTTLING || "SlowDown".equals(code)) {
+                throw new StoreException.Throttled(message, e);
+            }
+            boolean permanent = status == HttpURLConnection.HTTP_UNAUTHORIZED
+                    || status == HttpURLConnection.HTTP_FORBIDDEN
                     || status == HttpURLConnection.HTTP_NOT_FOUND
                     || status == HttpURLConnection.HTTP_MOVED_PERM;
-            throw new StoreException(
-                    "%s answered %s with %d %s: %s"
-                            .formatted(
-                                    location.url(""),
-                                    what,
-                                    status,
-                                    e.awsErrorDetails().errorCode(),
-                                    e.awsErrorDetails().errorMessage()),
-                    e,
-                    permanent);
+            throw new StoreException(message, e, permanent);
         } catch (SdkException | UncheckedIOException e) {
             throw new StoreException(
                     "%s cannot be reached (%s)"

@@ -11,6 +11,13 @@ public sealed class StoreException extends RuntimeException {
         }
     }
 
+    /** The store has asked for fewer requests. */
+    public static final class Throttled extends StoreException {
+        public Throttled(String message, Throwable cause) {
+            super(message, cause, false);
+        }
+    }
+
     private final boolean permanent;
 
     public StoreException(String message) {

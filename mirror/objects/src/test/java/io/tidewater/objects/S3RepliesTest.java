@@ -95,6 +95,32 @@ class S3RepliesTest {
         assertThat(requests).containsExactly("/bucket/a *", "/bucket/a *");
     }
 
+    @ParameterizedTest
+    @CsvSource({"429, TooManyRequests", "503, SlowDown"})
+    void aRequestToSlowDownIsToldFromOtherFailures(int status, String code) {
+        script.addAll(List.of(Reply.error(status, code), Reply.error(503, "ServiceUnavailable")));
+
+        assertThatThrownBy(() -> store.get("a")).isInstanceOf(StoreException.Throttled.class);
+        assertThatThrownBy(() -> store.get("a")).isExactlyInstanceOf(StoreException.class);
+    }
+
+    @Test
+    void wrongCredentialsAreNotTriedAgain() {
+        script.add(Reply.error(401, "Unauthorized"));
+
+        assertThatThrownBy(() -> store.get("a"))
+                .isInstanceOfSatisfying(
+                        StoreException.class, e -> assertThat(e.permanent()).isTrue());
+    }
+
+    @Test
+    void deletingAnAbsentObjectSucceedsButNotInAnAbsentBucket() {
+        script.addAll(List.of(Reply.error(404, "NoSuchKey"), Reply.error(404, "NoSuchBucket")));
+
+        store.delete("a");
+        assertThatThrownBy(() -> store.delete("a")).hasMessageContaining("NoSuchBucket");
+    }
+
     /** The 412 is lost with the connection, and so would be that of every later attempt. */
     @Test
     void aLargeUploadThatWasCutOffNextLooksWhetherTheKeyIsTaken() {

@@ -8,6 +8,7 @@ import io.tidewater.postgres.connection.SourceConnection;
 import io.tidewater.postgres.connection.SourceConnections;
 import io.tidewater.postgres.connection.SourceDatabase;
 import io.tidewater.postgres.copy.Copier;
+import io.tidewater.postgres.facts.CatalogPoll;
 import io.tidewater.postgres.facts.FactWriter;
 import io.tidewater.postgres.history.Standbys;
 import io.tidewater.postgres.install.Announcer;
@@ -98,6 +99,7 @@ final class Housekeeper implements Copier.Requests, AutoCloseable {
     private volatile Optional<String> lockWait = Optional.empty();
     private volatile @Nullable RuntimeException failure;
     private volatile @Nullable Attributes choice;
+    private volatile boolean hasTriedAll;
 
     /** @param onFailure runs at once, on any thread, whereas capture may be too busy to {@link #check} */
     Housekeeper(SourceDatabase database, Attributes published, Runnable onFailure) {
@@ -146,6 +148,11 @@ final class Housekeeper implements Copier.Requests, AutoCloseable {
         facts.supersedeRoutinesOf(writer);
     }
 
+    @Override
+    public void catalogChanged() {
+        facts.changes().note();
+    }
+
     /** The end of the log at some time after this call, just before a tick that takes the mirror past it. */
     CompletableFuture<Long> nextLogEnd() {
         return Objects.requireNonNull(nextLogEnd.get());
@@ -191,6 +198,10 @@ final class Housekeeper implements Copier.Requests, AutoCloseable {
             link.run(link.named("SET @mirror@.announcing = on")); // Its word on a view explains no change of that.
             choice = Exclusions.lastChoice(link);
             var restartPoints = new RestartPoints(link);
+            var tablesOutOfReach = new CatalogPoll<>(facts.changes(), Installation::outOfReach);
+            var viewsOutOfReach = new CatalogPoll<>(facts.changes(), Installation::viewsOutOfReach);
+            var leftovers = new CatalogPoll<>(facts.changes(), Leftovers::exist);
+            var unpublished = new CatalogPoll<>(facts.changes(), Installation::unpublished);
             Map<Long, String> outOfReach = Map.of();
             Set<Long> unreachable = Set.of();
             Set<Long> losingIdentity = Set.of();
@@ -207,18 +218,18 @@ final class Housekeeper implements Copier.Requests, AutoCloseable {
                 link.update("SELECT @mirror@.grant_headroom()");
                 if (tick % TICKS_PER_LOOK_AT_TABLES == 0) {
                     // No event trigger fires when a role is granted or revoked.
-                    outOfReach = Installation.outOfReach(link);
-                    Set<Long> now = Sets.union(outOfReach.keySet(), Installation.viewsOutOfReach(link));
+                    outOfReach = tablesOutOfReach.read(link);
+                    Set<Long> now = Sets.union(outOfReach.keySet(), viewsOutOfReach.read(link));
                     Sets.symmetricDifference(unreachable, now).forEach(this::announce);
                     unreachable = now;
                     Receipts.tend(link);
-                    if (Leftovers.exist(link)) {
+                    if (leftovers.read(link)) {
                         leftoversSeen.set(true);
                         announcementWanted.release();
                     }
                     // Nor does one for EXPLAIN ANALYZE CREATE TABLE AS. At first every table is announced anyway.
-                    if (tick > 0) {
-                        Installation.unpublished(link).stream()
+                    if (hasTriedAll) {
+                        unpublished.readNew(link).orElse(List.of()).stream()
                                 .filter(table -> !late.contains(table))
                                 .forEach(this::announce);
                     }
@@ -285,6 +296,7 @@ final class Housekeeper implements Copier.Requests, AutoCloseable {
                 var announcer = new Announcer(link, links, table -> lockWait = Optional.of(table));
                 List<Long> later = all ? putOffNewcomers(announcer, Set.copyOf(knownTables)) : List.of();
                 announceRequested(announcer);
+                hasTriedAll = true;
                 if (all) {
                     outlastLocks(announcer);
                     if (!later.isEmpty()) {

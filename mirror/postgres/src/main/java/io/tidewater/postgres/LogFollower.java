@@ -287,9 +287,8 @@ final class LogFollower implements AutoCloseable {
         slot.streamAfter(stage == Stage.REBUILDING ? Long.MAX_VALUE : hints.unstreamedThrough);
         slot.start();
         primaryWatch.start();
-        housekeeper.start(catalog.stored().tables().stream()
-                .map(table -> table.source().oid())
-                .toList());
+        housekeeper.start(
+                catalog.tables().stream().map(table -> table.source().oid()).toList());
     }
 
     void read(Duration patience) {
@@ -422,7 +421,7 @@ final class LogFollower implements AutoCloseable {
         }
         access.beforeCommit(receipts.link(), transaction, position);
         if (savedRevision != catalog.revision()) {
-            catalogKey = catalogs.stage(position, catalog.stored());
+            catalogKey = catalogs.stage(position, catalog.freeze());
             savedRevision = catalog.revision();
         }
         var bookmark = new Bookmark(

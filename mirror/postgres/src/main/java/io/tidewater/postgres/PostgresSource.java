@@ -172,7 +172,7 @@ final class PostgresSource implements ChangeSource, AutoCloseable {
                 context.self().dataDir().resolve("row-index"),
                 start.run(),
                 start.continued().map(Bookmark::point));
-        var index = new RowIndex(context.environment(), disk, hints.indexedTables, indexLoads);
+        var index = new RowIndex(context.environment(), disk, hints.indexedTables, hints.indexedAfter, indexLoads);
         // A new copy of everything would start over at each resume, and the server may have lost its statistics.
         hints.trackedTables.addAll(
                 OmittedValues.likelyTables(lease.link(), start.recovery().isEmpty()));

@@ -12,6 +12,9 @@ final class RereadHints {
     /** Tables without a key from which rows are deleted. */
     final Set<Long> indexedTables = new HashSet<>();
 
+    /** See {@link io.tidewater.postgres.rows.RowIndex}. */
+    final Map<Long, Long> indexedAfter = new HashMap<>();
+
     final IndexingBudget indexing;
 
     /** Tables with a key whose updates may leave out large values. */

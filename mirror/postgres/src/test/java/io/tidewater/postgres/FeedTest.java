@@ -623,7 +623,7 @@ class FeedTest extends OnEachVersion {
                 CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1);
                 CREATE TABLE keyed (id int PRIMARY KEY); INSERT INTO keyed VALUES (2);
                 CREATE TABLE keyless (id int); INSERT INTO keyless VALUES (3), (3), (4);
-                CREATE TABLE busy (LIKE keyed INCLUDING ALL); CREATE TABLE large (LIKE keyed INCLUDING ALL);
+                CREATE TABLE large (LIKE keyed INCLUDING ALL);
                 INSERT INTO large VALUES (0); CREATE TABLE empty (id int)""");
         rig.start();
 
@@ -634,11 +634,30 @@ class FeedTest extends OnEachVersion {
         // Large enough to be read while it is open.
         assertTakesOver("large", 5001, "INSERT INTO t SELECT generate_series(1, 5000)");
         assertTakesOver("empty", 0, "");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"INSERT INTO next VALUES (6), (7)", "ALTER TABLE next ADD n int DEFAULT 3"})
+    void aTableThatTakesAnothersNameAfterAChangeStaysOpenAndItsReadersAreTold(String change) {
+        rig.sql("""
+                CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1);
+                CREATE TABLE next (id int PRIMARY KEY); INSERT INTO next VALUES (2)""");
+        rig.start();
+        int id = MirrorRig.table(rig.settled(), "next").id();
+        rig.sql("ALTER TABLE t RENAME TO former");
         long before = rig.settled().position().value();
-        rig.sql("INSERT INTO busy VALUES (6), (7); DROP TABLE t; ALTER TABLE busy RENAME TO t");
+
+        rig.sql(change + "; ALTER TABLE next RENAME TO t");
+
         Snapshot mirror = rig.assertMirrored();
-        assertThat(FeedReplay.operationsAfter(mirror, MirrorRig.table(mirror, "t"), before))
-                .containsExactly("insert", "insert", "truncate", "insert", "insert");
+        assertThat(MirrorRig.table(mirror, "t").id()).as("without a new copy").isEqualTo(id);
+        assertMissed(mirror, "t", 0);
+        assertMissed(mirror, "t", before);
+        rig.sql("DELETE FROM t WHERE id = 2");
+        Snapshot later = rig.assertMirrored();
+        assertThat(FeedReplay.operationsAfter(
+                        later, MirrorRig.table(later, "t"), mirror.position().value()))
+                .containsExactly("delete");
     }
 
     private void assertTakesOver(String table, int rows, String afterwards) {

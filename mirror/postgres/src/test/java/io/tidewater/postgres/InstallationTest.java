@@ -17,8 +17,10 @@ import io.tidewater.testkit.Eventually;
 import io.tidewater.testkit.Slow;
 import io.tidewater.testkit.TestPostgres;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
+import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -28,6 +30,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -60,6 +63,60 @@ class InstallationTest extends OnEachVersion {
             UNION ALL SELECT evtname FROM pg_event_trigger UNION ALL SELECT tgname FROM pg_trigger WHERE NOT tgisinternal
             UNION ALL SELECT slot_name FROM pg_replication_slots
             UNION ALL SELECT concat(relname, relreplident) FROM pg_class WHERE relnamespace = 'public'::regnamespace""";
+
+    @Test
+    void aDumpIsRestoredWithoutAnythingThatWasInstalled(@TempDir Path folder) throws IOException, SQLException {
+        rig.sql("""
+                CREATE TABLE keyed (id int PRIMARY KEY, pin text); CREATE TABLE parted (n int) PARTITION BY LIST (n);
+                CREATE TABLE part PARTITION OF parted DEFAULT; INSERT INTO parted VALUES (1)""");
+        rig.set("source.exclude_columns", "keyed.pin");
+        rig.start();
+        rig.settled();
+        String dump = folder.resolve("dump").toString();
+        Path list = folder.resolve("list");
+        String copy = postgres.createDatabase();
+
+        postgres.client("pg_dump", "-Fc", "-f", dump, rig.url());
+        Files.write(
+                list,
+                postgres.client("pg_restore", "-l", dump)
+                        .lines()
+                        .filter(Pattern.compile("tidewater_[0-9a-f]{12}")
+                                .asPredicate()
+                                .negate())
+                        .toList());
+        postgres.client("pg_restore", "--exit-on-error", "-L", list.toString(), "-d", postgres.url(copy), dump);
+
+        assertThat(postgres.client("pg_dump", postgres.url(copy)))
+                .contains("CREATE TABLE public.keyed", "ATTACH PARTITION public.part")
+                .doesNotContainIgnoringCase("tidewater");
+    }
+
+    @Test
+    void thePrintedSqlInstallsWhatAnInstallDoesAndHasNoSecret() {
+        String printed = Installation.printed(rig.config());
+        String functions =
+                "SELECT proname || md5(prosrc) FROM pg_proc WHERE pronamespace::regnamespace::text ^@ 'tidewater' AND prorettype <> 'jsonb'::regtype ORDER BY 1";
+
+        rig.sql("BEGIN", "SET LOCAL search_path = pg_catalog", printed);
+        List<String> installed = rig.query(functions);
+        rig.sql("ROLLBACK");
+        rig.install();
+
+        assertThat(installed).isNotEmpty().isEqualTo(rig.query(functions));
+        assertThat(printed).doesNotContain(SourceDatabase.of(rig.config()).messagePrefix());
+    }
+
+    @Test
+    void theCheckSaysWhatAHostedServiceDoesOtherwise() {
+        assertThat(Readiness.check(rig.config())).noneMatch(line -> line.contains("Neon"));
+        rig.sql("CREATE ROLE neon_superuser");
+        try {
+            assertThat(Readiness.check(rig.config())).anyMatch(line -> line.contains("Neon has dropped a slot"));
+        } finally {
+            rig.sql("DROP ROLE neon_superuser");
+        }
+    }
 
     @Test
     void theCheckNamesTheBoundThatDecides() {

@@ -2,6 +2,7 @@ package io.tidewater.postgres;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Streams;
 import io.tidewater.base.Environment;
 import io.tidewater.postgres.connection.SourceDatabase;
 import io.tidewater.postgres.history.Bookmark;
@@ -9,11 +10,14 @@ import io.tidewater.postgres.history.CatalogStore;
 import io.tidewater.postgres.schema.MirrorCatalog;
 import io.tidewater.postgres.schema.MirroredTable;
 import io.tidewater.scan.snapshot.Snapshot;
+import io.tidewater.table.schema.Comment;
 import io.tidewater.testkit.Eventually;
 import io.tidewater.testkit.Slow;
 import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a commit or a change of one table costs must not depend on how many others there are. */
 @Slow
@@ -36,6 +40,136 @@ class ManyTablesTest extends OnEachVersion {
         rig.sql("ROLLBACK");
 
         assertThat(after - before).isLessThan(500);
+    }
+
+    @Test
+    void ddlReadsNoMoreOfTheCatalogAmongManyNamesakes() {
+        String tenants = """
+                DO $$ BEGIN FOR i IN %d..%d LOOP
+                  EXECUTE format('CREATE SCHEMA s%%s; CREATE TABLE s%%1$s.t (id int PRIMARY KEY); CREATE VIEW s%%1$s.v AS TABLE s%%1$s.t', i);
+                END LOOP; END $$""";
+        rig.install();
+        rig.sql(tenants.formatted(1, 20));
+        List<String> statements = List.of(
+                "ALTER TABLE s1.t ADD n int",
+                "CREATE TEMP TABLE x (n int); ALTER TABLE x ADD m int; DROP TABLE x",
+                "GRANT UPDATE (id) ON s1.t TO PUBLIC",
+                "REVOKE SELECT ON ALL TABLES IN SCHEMA s1 FROM PUBLIC",
+                "ALTER SCHEMA s1 RENAME TO other",
+                "COMMENT ON TABLE s1.t IS 'has no trigger'");
+        List<Long> amongFew = statements.stream().map(this::rowsRead).toList();
+
+        rig.sql(tenants.formatted(21, 320));
+
+        Streams.forEachPair(
+                statements.stream(),
+                amongFew.stream(),
+                (statement, few) ->
+                        assertThat(rowsRead(statement)).as(statement).isLessThan(few + 150));
+    }
+
+    /** The second time, so that planning does not count. */
+    private long rowsRead(String statement) {
+        String read = """
+                SELECT sum(pg_stat_get_xact_tuples_returned(oid)) FROM unnest('{pg_class,pg_type,pg_attribute,pg_rewrite,pg_trigger,pg_depend}'::regclass[]) t,
+                  unnest(t::oid || ARRAY(SELECT indexrelid FROM pg_index WHERE indrelid = t)) oid""";
+        rig.sql("BEGIN", statement, "ROLLBACK", "BEGIN");
+        long before = Long.parseLong(rig.query(read).getFirst());
+        rig.sql(statement);
+        long after = Long.parseLong(rig.query(read).getFirst());
+        rig.sql("ROLLBACK");
+        return after - before;
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"PRIMARY KEY", ""})
+    void aChangeOfAPartitionedTablesColumnsIsOneDescription(String key) {
+        rig.sql("""
+                CREATE TABLE t (id int %s, n int) PARTITION BY LIST (id);
+                DO $$ BEGIN FOR i IN 1..20 LOOP EXECUTE format('CREATE TABLE p%%s PARTITION OF t FOR VALUES IN (%%1$s)', i); END LOOP; END $$;
+                INSERT INTO t SELECT generate_series(1, 20), 0""".formatted(key));
+        rig.start();
+        int id = MirrorRig.table(rig.settled(), "t").id();
+        String mirror = SourceDatabase.of(rig.config()).name();
+
+        for (String action : List.of("ADD note text", "RENAME note TO remark", "DROP n")) {
+            rig.sql("BEGIN", "ALTER TABLE t " + action);
+            assertThat(rig.query(
+                            "SELECT relation::regclass FROM %s.receipts WHERE writer = pg_current_xact_id() AND relation IS NOT NULL"
+                                    .formatted(mirror)))
+                    .containsExactly("t");
+            assertThat(rig.query(
+                            "SELECT cardinality(%s.fitting_partitions(t, %1$s.key(t), %1$s.parts(t))) FROM CAST('t' AS regclass) t"
+                                    .formatted(mirror)))
+                    .containsExactly("20");
+            rig.sql("COMMIT", "DELETE FROM t WHERE id = (SELECT min(id) FROM t)");
+        }
+
+        assertThat(MirrorRig.table(rig.assertMirrored(), "t").id()).isEqualTo(id);
+    }
+
+    /** Capture is away, so that the catalog is ahead of an earlier notice. */
+    @Test
+    void thePartitionsOfAnAttachedTableAreNoSignOfUnseenDdl() throws IOException {
+        rig.sql("""
+                CREATE TABLE t (id int PRIMARY KEY) PARTITION BY LIST (id); CREATE TABLE tree (LIKE t INCLUDING ALL) PARTITION BY LIST (id);
+                CREATE TABLE leaf PARTITION OF tree DEFAULT; INSERT INTO tree VALUES (1)""");
+        rig.start();
+        int id = MirrorRig.table(rig.settled(), "t").id();
+        rig.stopCapture();
+        rig.sql("INSERT INTO tree VALUES (2)", "ALTER TABLE t ATTACH PARTITION tree DEFAULT");
+
+        rig.startCapture();
+
+        assertThat(MirrorRig.table(rig.assertMirrored(), "t").id()).isEqualTo(id);
+    }
+
+    /** No trigger tells which table a grant is on. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "GRANT SELECT (n) ON \"A b\".\"T;\" TO PUBLIC",
+                "SET LOCAL search_path = \"A b\"; /* \" */ GRANT SELECT (n) ON \"T;\" TO PUBLIC",
+                "DO $$ BEGIN EXECUTE 'GRANT SELECT (n) ON \"A' || ' b\".\"T' || ';\" TO PUBLIC'; END $$",
+                "GRANT SELECT (n) ON ALL TABLES IN SCHEMA \"A b\" TO PUBLIC",
+                "GRANT SELECT (n) ON \"A b\".U&\"T\\003B\" TO PUBLIC",
+                "SELECT hidden()"
+            })
+    void aGrantOnAColumnIsNoticedHoweverItNamesItsTable(String grant) {
+        rig.install();
+        rig.sql("""
+                CREATE SCHEMA "A b"; CREATE TABLE "A b"."T;" (n int);
+                CREATE FUNCTION hidden() RETURNS void LANGUAGE sql AS 'GRANT SELECT (n) ON "A b"."T;" TO PUBLIC'""");
+
+        rig.sql("BEGIN", grant);
+
+        assertThat(rig.query("SELECT relname FROM %s.at_commit JOIN pg_class ON oid = ANY (relations)"
+                        .formatted(SourceDatabase.of(rig.config()).name())))
+                .containsExactly("T;");
+        rig.sql("ROLLBACK");
+    }
+
+    /** Its sweep is further off than this test may take. */
+    @Test
+    void aLargeCatalogIsReadAgainAfterDdlWithOrWithoutATrigger() {
+        rig.sql("CREATE TABLE t (id int PRIMARY KEY)");
+        rig.sql(
+                "DO $$ BEGIN FOR i IN 1..2500 LOOP EXECUTE format('CREATE TYPE c%s AS ()', i); END LOOP; END $$",
+                // The size of pg_class stands for that of the catalog.
+                "DO $$ BEGIN FOR i IN 1..20 LOOP UPDATE pg_class SET relpages = relpages WHERE relkind = 'c'; END LOOP; END $$");
+        rig.start();
+        rig.settled();
+
+        rig.sql("COMMENT ON TABLE t IS 'first'");
+        awaitFact("first");
+        rig.unannounced("COMMENT ON TABLE t IS 'second'; ALTER TABLE t ALTER id SET STATISTICS 7");
+        awaitFact("second");
+    }
+
+    private void awaitFact(String words) {
+        Eventually.until(
+                "the mirror has " + words,
+                () -> rig.published().database().topic(Comment.TOPIC).toString().contains(words));
     }
 
     @Test

@@ -86,6 +86,43 @@ class RowSearchTest extends OnEachVersion {
     }
 
     @Test
+    void anIndexedTableFollowsChangesOfItsColumnsWithoutACopy() {
+        rig.sql("CREATE TABLE log AS SELECT n / 3 AS n, n % 2 AS c0 FROM generate_series(0, 299) n");
+        rig.start();
+        int id = MirrorRig.table(rig.settled(), "log").id();
+        var random = new Random(version);
+        List<String> kinds =
+                List.of("int", "int DEFAULT 7", "text DEFAULT '7'", "numeric(9,2) DEFAULT 7", "float8 DEFAULT 7");
+        for (int column = 1; column <= 12; column++) {
+            rig.sql(ONE_OF.formatted(random.nextInt(100)));
+            rig.sql(
+                    "ALTER TABLE log ADD x %s; ALTER TABLE log RENAME x TO c%d; UPDATE log SET c%2$d = '%d' WHERE n %% 9 = %d"
+                            .formatted(
+                                    kinds.get(random.nextInt(kinds.size())),
+                                    column,
+                                    6 + random.nextInt(2),
+                                    random.nextInt(9)),
+                    "UPDATE log SET c%d = NULL WHERE n %% 7 = %d"
+                            .formatted(1 + random.nextInt(column), random.nextInt(7)));
+            if (column == 6) {
+                assertMirroredAs(id);
+                rig.stopCaptureButKeepItsDisk();
+                rig.startCapture();
+            }
+        }
+        assertMirroredAs(id);
+        assertThat(rig.report().gauge("row_index_loads_total")).hasValue(0);
+
+        rig.sql("ALTER TABLE log DROP c0", "DELETE FROM log WHERE n % 5 = 0");
+        assertMirroredAs(id);
+        assertThat(rig.report().gauge("row_index_loads_total")).hasValue(1);
+
+        // The index is needed both before and after the change, so only a copy can follow.
+        rig.sql("ALTER TABLE log DROP c1; DELETE FROM log WHERE n % 5 = 1");
+        rig.assertMirrored();
+    }
+
+    @Test
     void smallTablesAreIndexedWithoutRestartingTheStream() {
         for (int n = 0; n < 20; n++) {
             rig.sql("CREATE TABLE t%d AS SELECT n / 2 AS n FROM generate_series(1, 9) n".formatted(n));

@@ -1,7 +1,11 @@
 package io.tidewater.postgres.access;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.Maps;
+import com.google.common.primitives.Longs;
 import io.tidewater.base.Json;
 import io.tidewater.pgsql.settings.SessionSettings;
 import io.tidewater.postgres.connection.SourceConnection;
@@ -11,9 +15,14 @@ import io.tidewater.table.access.RelationAccess;
 import io.tidewater.table.access.Role;
 import io.tidewater.table.access.SourceAccess;
 import io.tidewater.table.access.SourceAccess.Kind;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /**
@@ -23,6 +32,7 @@ import java.util.stream.Collectors;
  * @param positionShift what makes a position of a place in the log
  * @param settings those that every role starts with in this database
  * @param relations without their policies
+ * @param versions by the oid of each of those, and of each composite type
  */
 record AccessCatalog(
         VisibleTransactions visible,
@@ -36,6 +46,7 @@ record AccessCatalog(
         Map<Long, SourceAccess.Function> functions,
         Map<Long, SourceAccess.BuiltIn> builtIns,
         Map<Long, RelationAccess> relations,
+        Map<Long, Long> versions,
         Map<Long, PolicyRow> policies,
         Map<Kind, Map<Long, OutlineRow>> outlines) {
 
@@ -47,6 +58,9 @@ record AccessCatalog(
     private static final String OWN_SCHEMAS = "pg_namespace WHERE nspname !~ '^pg_(toast|temp)'";
     static final String OWN_RELATIONS =
             "pg_class c WHERE relkind IN ('r', 'p', 'm', 'v') AND c.oid >= 16384 AND relpersistence <> 't' AND NOT relispartition";
+    /** It takes their oids. */
+    static final String SOME_RELATIONS = OWN_RELATIONS + " AND c.oid = ANY (?::bigint[]::oid[])";
+
     static final String OWN_FUNCTIONS = """
             pg_proc WHERE oid >= 16384 AND prorettype NOT IN ('trigger'::regtype, 'event_trigger'::regtype)
               AND pronamespace IN (SELECT oid FROM pg_namespace WHERE nspname !~ '^(pg_temp|tidewater_[0-9a-f]{12}$)')""";
@@ -62,20 +76,26 @@ record AccessCatalog(
             UNION ALL SELECT m::text FROM pg_auth_members m UNION ALL SELECT s::text FROM pg_db_role_setting s
             UNION ALL SELECT (datdba, datacl)::text FROM %s d""".formatted(HAS_EXPIRED, THIS_DATABASE));
 
-    /** Columns are looked up for each relation. A join takes seconds where the catalogs' statistics lag. */
-    private static final String OBJECTS_DIGEST = digestOf(
-            """
+    /**
+     * Changes with all that is read of a relation, so that a look need not read the others again. Columns are looked up for
+     * each, since a join takes seconds where the catalogs' statistics lag.
+     */
+    private static final String VERSIONS = """
+            SELECT oid::bigint, hashtextextended(concat(oid, ' ', relnamespace, ' ', relowner, relacl, relrowsecurity, relforcerowsecurity, reloptions,
+                CASE WHEN relkind = 'v' THEN (SELECT xmin FROM pg_rewrite WHERE ev_class = c.oid AND rulename = '_RETURN') END, ' ', relname) COLLATE "C",
+              coalesce((SELECT bit_xor(hashnameextended(attname, attnum::bigint << 32 | atttypid::bigint) # CASE WHEN attacl IS NULL AND attgenerated <> 'v' THEN 0
+                  ELSE hashtextextended(concat(attacl, CASE WHEN attgenerated = 'v' THEN xmin END) COLLATE "C", attnum) END)
+                FROM pg_attribute WHERE attrelid = c.oid AND (attnum > 0 OR attacl IS NOT NULL)), 0)) AS version
+            FROM pg_class c WHERE relkind IN ('r', 'p', 'm', 'v', 'c') AND c.oid >= 16384 AND relpersistence <> 't' AND NOT relispartition""";
+
+    private static final String OTHERS_DIGEST =
+            digestOf("""
             SELECT (oid, nspname, nspowner, nspacl)::text FROM %s
-            UNION ALL SELECT (oid, relname, reloptions, relnamespace, relowner, relacl, relrowsecurity, relforcerowsecurity)::text FROM %s
-            UNION ALL SELECT (attrelid, attnum, attacl, attisdropped)::text FROM pg_attribute WHERE attacl IS NOT NULL
             UNION ALL SELECT (oid, xmin)::text FROM %s
-            UNION ALL SELECT (oid, (SELECT sum((hashname(attname) + atttypid::bigint) * attnum) FROM pg_attribute WHERE attrelid = own.oid AND attnum > 0),
-                CASE WHEN relkind = 'v' THEN (SELECT xmin FROM pg_rewrite WHERE ev_class = own.oid AND rulename = '_RETURN') END)::text
-              FROM (SELECT oid, relkind FROM %2$s UNION ALL SELECT oid, relkind FROM pg_class WHERE relkind = 'c') own
             UNION ALL SELECT (oid, xmin)::text FROM pg_enum
-            UNION ALL SELECT o::text FROM (%5$s) o
+            UNION ALL SELECT o::text FROM (%s) o
             UNION ALL SELECT (oid, proacl)::text FROM %s
-            UNION ALL SELECT p::text FROM @mirror@.read_policies() p""".formatted(OWN_SCHEMAS, OWN_RELATIONS, OWN_FUNCTIONS, REVOKED_BUILT_INS, OutlineRow.OF_OPERATORS));
+            UNION ALL SELECT p::text FROM @mirror@.read_policies() p""".formatted(OWN_SCHEMAS, OWN_FUNCTIONS, OutlineRow.OF_OPERATORS, REVOKED_BUILT_INS));
 
     /** Those for this database come last, and so beat those for all. See {@link SessionSettings#UNREADABLE}. */
     private static final String SETTINGS_OF = """
@@ -115,15 +135,14 @@ record AccessCatalog(
               'callers', @mirror@.grantees(proacl, 'EXECUTE')) FROM\s""" + REVOKED_BUILT_INS;
 
     private static final String RELATIONS = """
-            WITH columns AS MATERIALIZED (
-              SELECT attrelid, json_object_agg(attnum, readers ORDER BY attnum) AS readers
-              FROM (SELECT attrelid, attnum, @mirror@.grantees(attacl, 'SELECT') AS readers FROM pg_attribute
-                WHERE attacl IS NOT NULL AND NOT attisdropped) granted WHERE readers <> '{}' GROUP BY attrelid)
             SELECT c.oid::bigint, json_build_object('schema', relnamespace::bigint, 'owner', relowner::bigint,
               'readers', @mirror@.grantees(coalesce(relacl, acldefault('r', relowner)), 'SELECT'),
               'column_readers', coalesce(readers, '{}'), 'has_had_column_readers', readers IS NOT NULL,
               'row_security', relrowsecurity, 'forced', relforcerowsecurity, 'policies', '[]'::json)
-            FROM (SELECT * FROM %s) c LEFT JOIN columns ON attrelid = c.oid""".formatted(OWN_RELATIONS);
+            FROM (SELECT * FROM %s) c, LATERAL (
+              SELECT json_object_agg(attnum, readers ORDER BY attnum) FROM (
+                SELECT attnum, @mirror@.grantees(attacl, 'SELECT') AS readers FROM pg_attribute
+                WHERE attrelid = c.oid AND attacl IS NOT NULL AND NOT attisdropped) granted WHERE readers <> '{}') columns(readers)""".formatted(SOME_RELATIONS);
 
     private static final String POLICIES = """
             SELECT id::bigint, json_build_object('relation', relation::bigint,
@@ -131,25 +150,32 @@ record AccessCatalog(
               'permissive', permissive, 'roles', roles::bigint[], 'condition', condition, 'spelling', spelling)
             FROM @mirror@.read_policies()""";
 
-    static AccessCatalog read(SourceConnection link) {
+    static AccessCatalog read(SourceConnection link, Optional<AccessCatalog> earlier) {
         link.run("BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY");
+        VisibleTransactions visible = VisibleTransactions.of(link);
+        long endOfLog = link.number("SELECT pg_current_wal_insert_lsn() - '0/0'");
+        Map<Long, Long> versions =
+                ImmutableMap.copyOf(link.query(VERSIONS, row -> Map.entry(row.getLong(1), row.getLong(2))));
+        Map<Long, SourceAccess.Schema> schemas = byOid(link, SCHEMAS, SourceAccess.Schema.class);
+        var changes = new Changes(link, versions, earlier.filter(it -> it.hasNamesOf(schemas)));
         var catalog = new AccessCatalog(
-                VisibleTransactions.of(link),
-                link.number("SELECT pg_current_wal_insert_lsn() - '0/0'"),
+                visible,
+                endOfLog,
                 link.number("SELECT coalesce((@mirror@.history() ->> 'position_shift')::bigint, 0)"),
                 rolesDigest(link),
-                objectsDigest(link),
+                versions.values().stream().reduce(link.number(OTHERS_DIGEST), (one, other) -> one ^ other),
                 byOid(link, ROLES, Role.class),
                 List.copyOf(byOid(link, SETTINGS, SourceAccess.Settings.class).values())
                         .getFirst(),
-                byOid(link, SCHEMAS, SourceAccess.Schema.class),
+                schemas,
                 byOid(link, FUNCTIONS, SourceAccess.Function.class),
                 byOid(link, BUILT_INS, SourceAccess.BuiltIn.class),
-                byOid(link, RELATIONS, RelationAccess.class),
+                changes.read(RELATIONS, RelationAccess.class, AccessCatalog::relations),
+                versions,
                 byOid(link, POLICIES, PolicyRow.class),
                 Map.of(
                         Kind.RELATION_OUTLINE,
-                        byOid(link, OutlineRow.OF_RELATIONS, OutlineRow.class),
+                        changes.outlines(OutlineRow.OF_RELATIONS, Kind.RELATION_OUTLINE),
                         Kind.FUNCTION_OUTLINE,
                         byOid(link, OutlineRow.OF_FUNCTIONS, OutlineRow.class),
                         Kind.TYPE_OUTLINE,
@@ -157,11 +183,35 @@ record AccessCatalog(
                         Kind.DROPPED_FIELDS,
                         byOid(link, OutlineRow.OF_DROPPED_FIELDS, OutlineRow.class),
                         Kind.COLUMN_TYPES,
-                        byOid(link, OutlineRow.OF_COLUMN_TYPES, OutlineRow.class),
+                        changes.outlines(OutlineRow.OF_COLUMN_TYPES, Kind.COLUMN_TYPES),
                         Kind.OWN_OPERATORS,
                         byOid(link, OutlineRow.OF_OPERATORS, OutlineRow.class)));
         link.run("COMMIT");
         return catalog;
+    }
+
+    /** A relation's outline has the name of its schema. */
+    private boolean hasNamesOf(Map<Long, SourceAccess.Schema> now) {
+        return schemas.entrySet().stream()
+                .allMatch(schema -> Optional.ofNullable(now.get(schema.getKey()))
+                        .map(it -> it.name().equals(schema.getValue().name()))
+                        .orElse(true));
+    }
+
+    /** Reads the relations whose versions are new. The others keep the very rows that an earlier look has. */
+    private record Changes(SourceConnection link, Map<Long, Long> versions, Optional<AccessCatalog> earlier) {
+        Map<Long, OutlineRow> outlines(String query, Kind kind) {
+            return read(query, OutlineRow.class, it -> requireNonNull(it.outlines.get(kind)));
+        }
+
+        <T> Map<Long, T> read(String query, Class<T> type, Function<AccessCatalog, Map<Long, T>> part) {
+            Map<Long, Long> known = earlier.map(AccessCatalog::versions).orElse(Map.of());
+            Predicate<Long> isSame = oid -> Objects.equals(known.get(oid), versions.get(oid));
+            Map<Long, T> rows = new HashMap<>(Maps.filterKeys(earlier.map(part).orElse(Map.of()), isSame::test));
+            rows.putAll(byOid(link, query, type, (Object) Longs.toArray(
+                    versions.keySet().stream().filter(isSame.negate()).toList())));
+            return rows;
+        }
     }
 
     /** Changes with any role, membership or role's setting. Its cost does not grow with the tables. */
@@ -171,7 +221,8 @@ record AccessCatalog(
 
     /** Changes with all else. */
     static long objectsDigest(SourceConnection link) {
-        return link.number(OBJECTS_DIGEST);
+        return link.number("SELECT (%s) # (SELECT coalesce(bit_xor(version), 0) FROM (%s) versions)"
+                .formatted(OTHERS_DIGEST, VERSIONS));
     }
 
     private static String digestOf(String rows) {
@@ -179,12 +230,13 @@ record AccessCatalog(
                 .formatted(rows);
     }
 
-    private static <T> Map<Long, T> byOid(SourceConnection link, String query, Class<T> type) {
+    private static <T> Map<Long, T> byOid(SourceConnection link, String query, Class<T> type, Object... parameters) {
         return link
                 .query(
                         query,
                         row -> Map.entry(
-                                row.getLong(1), Json.parse(row.getString(2).getBytes(UTF_8), type)))
+                                row.getLong(1), Json.parse(row.getString(2).getBytes(UTF_8), type)),
+                        parameters)
                 .stream()
                 .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue, (first, _) -> first, TreeMap::new));
     }

@@ -11,6 +11,7 @@ import io.tidewater.base.Json;
 import io.tidewater.postgres.connection.SourceConnection;
 import io.tidewater.postgres.schema.Notice;
 import io.tidewater.table.access.AccessBulletins;
+import io.tidewater.table.access.ObjectOutline;
 import io.tidewater.table.access.RelationAccess;
 import io.tidewater.table.access.RelationAccess.Policy;
 import io.tidewater.table.access.SourceAccess;
@@ -25,6 +26,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedSet;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -55,6 +57,7 @@ public final class AccessWatch {
     /** The policies that have not been printed since the last DDL. */
     private final SequencedSet<Long> due = new LinkedHashSet<>();
 
+    private final Attributes published;
     private SourceAccess known;
     private Attributes numbered;
     private long number;
@@ -66,6 +69,7 @@ public final class AccessWatch {
     /** @param published the attributes that the mirror has already */
     public AccessWatch(Attributes published, Environment environment) {
         this.environment = environment;
+        this.published = published.topic(SourceAccess.TOPIC);
         known = SourceAccess.of(published);
         numbered = AccessRecorder.lookIn(published);
         number = AccessBulletins.numberIn(published);
@@ -83,10 +87,15 @@ public final class AccessWatch {
         if (last == null
                 || AccessCatalog.rolesDigest(link) != last.catalog.rolesDigest()
                 || haveObjectsChanged(link, last)) {
-            newest = printed(link, AccessCatalog.read(link), REPRINTS_PER_POLL);
+            newest = printed(link, AccessCatalog.read(link, last().map(Look::catalog)), REPRINTS_PER_POLL);
         } else if (renews || !last.isPrinted) {
             newest = printed(link, last.catalog, REPRINTS_PER_POLL);
         }
+    }
+
+    /** Rises whenever roles or privileges have been found changed. */
+    public synchronized long number() {
+        return number;
     }
 
     /** The transaction that is being decoded has DDL on access. */
@@ -131,7 +140,7 @@ public final class AccessWatch {
     synchronized Look seeing(SourceConnection link, Optional<Integer> transaction) {
         Look look = newest;
         if (look == null || !transaction.map(look.catalog.visible()::sees).orElse(true)) {
-            look = printed(link, AccessCatalog.read(link), 0);
+            look = printed(link, AccessCatalog.read(link, last().map(Look::catalog)), 0);
             newest = look;
         }
         return look;
@@ -176,14 +185,28 @@ public final class AccessWatch {
         catalog.schemas().forEach((oid, schema) -> entries.put(Kind.SCHEMA.entry(oid), Json.text(schema)));
         catalog.functions().forEach((oid, function) -> entries.put(Kind.FUNCTION.entry(oid), Json.text(function)));
         catalog.builtIns().forEach((oid, builtIn) -> entries.put(Kind.BUILT_IN.entry(oid), Json.text(builtIn)));
-        catalog.relations()
-                .forEach((oid, relation) -> entries.put(
-                        Kind.RELATION.entry(oid),
-                        Json.text(whole(relation, hasHadColumnReaders(oid, catalog), byTable.get(oid)))));
+        catalog.relations().forEach((oid, relation) -> {
+            String name = Kind.RELATION.entry(oid);
+            entries.put(
+                    name,
+                    unchanged(name, relation, it -> it.relations().get(oid))
+                            .filter(_ -> !relation.rowSecurity())
+                            .orElseGet(() ->
+                                    Json.text(whole(relation, hasHadColumnReaders(oid, catalog), byTable.get(oid)))));
+        });
         long position = catalog.endOfLog() + catalog.positionShift();
         catalog.outlines()
-                .forEach((kind, rows) -> rows.forEach((oid, row) ->
-                        entries.put(kind.entry(oid), Json.text(row.after(known.outline(kind, oid), position)))));
+                .forEach((kind, rows) -> rows.forEach((oid, row) -> {
+                    String name = kind.entry(oid);
+                    entries.put(
+                            name,
+                            unchanged(
+                                            name,
+                                            row,
+                                            it -> requireNonNull(it.outlines().get(kind))
+                                                    .get(oid))
+                                    .orElseGet(() -> Json.text(row.after(outlineKnownAs(name), position))));
+                }));
         if (!entries.equals(numbered.values())) {
             numbered = Attributes.of(entries);
             number = Math.max(number + 1, catalog.endOfLog());
@@ -191,6 +214,19 @@ public final class AccessWatch {
         var look = new Look(catalog, numbered, number, due.isEmpty());
         known = known.updated(Attributes.NONE.withTopic(SourceAccess.TOPIC, look.entries));
         return look;
+    }
+
+    /** The last look's entry, if that was made of an equal row. */
+    private Optional<String> unchanged(String name, Object row, Function<AccessCatalog, @Nullable Object> rowIn) {
+        return last().filter(look -> row.equals(rowIn.apply(look.catalog))).flatMap(look -> look.entries.get(name));
+    }
+
+    /** Parses only this one. */
+    private Optional<ObjectOutline> outlineKnownAs(String name) {
+        return last().map(Look::entries)
+                .orElse(published)
+                .get(name)
+                .map(text -> Json.parse(text.getBytes(UTF_8), ObjectOutline.class));
     }
 
     /** An earlier text of the same version holds until there is a newer, since its other names are bound. */

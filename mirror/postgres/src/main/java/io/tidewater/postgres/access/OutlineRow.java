@@ -22,7 +22,7 @@ record OutlineRow(String schema, String name, List<String> columns, List<Long> p
                   SELECT hashtextextended(concat(adnum, adbin) COLLATE "C", 0) FROM pg_attrdef WHERE adrelid = c.oid AND adnum = ANY (virtual) ORDER BY adnum) END)
             FROM (SELECT * FROM %s) c JOIN pg_namespace n ON n.oid = relnamespace, LATERAL (
               SELECT array_agg(CASE WHEN attisdropped THEN '' ELSE %s END ORDER BY attnum), array_agg(attnum) FILTER (WHERE attgenerated = 'v')
-              FROM pg_attribute WHERE attrelid = c.oid AND attnum > 0) columns(names, virtual)""".formatted(shown("nspname"), shown("relname"), AccessCatalog.OWN_RELATIONS, shown("attname"));
+              FROM pg_attribute WHERE attrelid = c.oid AND attnum > 0) columns(names, virtual)""".formatted(shown("nspname"), shown("relname"), AccessCatalog.SOME_RELATIONS, shown("attname"));
 
     /** A grant writes a function's row too, so its stamp alone cannot tell of a change. Nor does it tell of one in its result's fields. */
     static final String OF_FUNCTIONS = """
@@ -61,7 +61,7 @@ record OutlineRow(String schema, String name, List<String> columns, List<Long> p
     static final String OF_COLUMN_TYPES = """
             SELECT c.oid::bigint, json_build_object('schema', '', 'name', '', 'columns', '[]'::json, 'stamp', 0, 'parts', ARRAY[
               hashtextextended(ARRAY(SELECT atttypid FROM pg_attribute WHERE attrelid = c.oid AND attnum > 0 ORDER BY attnum)::text COLLATE "C", 0)])
-            FROM %s AND relkind <> 'v'""".formatted(AccessCatalog.OWN_RELATIONS);
+            FROM %s AND relkind <> 'v'""".formatted(AccessCatalog.SOME_RELATIONS);
 
     /** Any role may make them for its temporary types, where no other session finds them. */
     static final String OF_OPERATORS = """

@@ -33,7 +33,7 @@ final class LostRows {
         }
         List<Integer> lost = answer.join();
         if (!lost.isEmpty()) {
-            catalog.stored().tables().stream()
+            catalog.tables().stream()
                     .filter(table -> lost.contains(table.id()))
                     .forEach(table -> catalog.copyAgain(table, "the store has lost one of its files"));
         }

@@ -174,9 +174,10 @@ public final class SourceAuditor implements AutoCloseable {
     }
 
     private void start(long endOfCommit) {
-        MirrorCatalog.Stored tables = catalog.stored();
+        MirrorCatalog.Frozen tables = catalog.freeze();
         changersBeforeRound = changers.size();
-        round = CompletableFuture.supplyAsync(() -> compare(tables, mirror.positionOf(endOfCommit)), thread);
+        round = CompletableFuture.supplyAsync(
+                () -> compare(tables.stored().get(), mirror.positionOf(endOfCommit)), thread);
         var _ = round.thenAccept(
                 result -> result.filter(it -> !it.findings().isEmpty()).ifPresent(_ -> requests.tick()));
     }

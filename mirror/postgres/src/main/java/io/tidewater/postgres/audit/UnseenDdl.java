@@ -160,6 +160,7 @@ final class UnseenDdl {
         if (changed.isEmpty()) {
             return changed;
         }
+        requests.catalogChanged();
         if (changed.remove(UnseenRoutines.KEY)) {
             routines.check(endOfCommit);
         }

@@ -29,6 +29,10 @@ public record SourceUrl(String hosts, String database, ImmutableMap<String, Stri
     private static final String TARGET = "targetServerType";
     private static final Pattern URL =
             Pattern.compile("postgres(?:ql)?://(?:([^:@/]*)(?::([^@/]*))?@)?([^/?@]+)(?:/([^?]*))?(?:\\?(.*))?");
+
+    /** Neon's addresses have this for clients that do not name the host in TLS, as the driver does. */
+    private static final Pattern NAMES_ENDPOINT = Pattern.compile("options=(endpoint|project)(=|%3[Dd])[\\w-]+");
+
     private static final ImmutableMap<String, String> DRIVER_NAMES = ImmutableMap.of(
             "user", "user",
             "password", "password",
@@ -59,7 +63,8 @@ public record SourceUrl(String hosts, String database, ImmutableMap<String, Stri
             String name = DRIVER_NAMES.get(pair.getFirst());
             if (name != null && pair.size() == 2) {
                 properties.put(name, decode(pair.getLast()));
-            } else if (!pair.getFirst().equals("target_session_attrs")) {
+            } else if (!pair.getFirst().equals("target_session_attrs")
+                    && !NAMES_ENDPOINT.matcher(option).matches()) {
                 throw new UserError("The source's address has the option '%s'. It may have %s."
                         .formatted(pair.getFirst(), String.join(", ", DRIVER_NAMES.keySet())));
             }

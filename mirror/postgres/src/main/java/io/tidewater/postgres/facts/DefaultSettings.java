@@ -89,13 +89,16 @@ final class DefaultSettings implements Fact {
     }
 
     private final SourceUrl url;
-    private final Fact equipmentAlone = new PolledFact(Equipment.TOPIC, Equipment.QUERY);
-    private final Fact equipmentWithFiles = new PolledFact(Equipment.TOPIC, Equipment.QUERY_WITH_FILES);
-    private final NamedSettings named = new NamedSettings();
+    private final Fact equipmentAlone;
+    private final Fact equipmentWithFiles;
+    private final NamedSettings named;
     private @Nullable Version version;
     private Attributes defaults = Attributes.NONE;
 
-    DefaultSettings(SourceUrl url) {
+    DefaultSettings(CatalogChanges changes, SourceUrl url) {
+        equipmentAlone = new PolledFact(changes, Equipment.TOPIC, Equipment.QUERY);
+        equipmentWithFiles = new PolledFact(changes, Equipment.TOPIC, Equipment.QUERY_WITH_FILES);
+        named = new NamedSettings(changes);
         this.url = url;
     }
 

@@ -19,10 +19,12 @@ final class ExcludedAhead implements Fact {
                 THEN @mirror@.is_published(oid) ELSE relkind = 'm' END OFFSET 0) found(name, numbers)
             WHERE numbers IS NOT NULL""";
 
+    private final CatalogChanges changes;
     private final Attributes published;
     private @Nullable Attributes found;
 
-    ExcludedAhead(Attributes published) {
+    ExcludedAhead(CatalogChanges changes, Attributes published) {
+        this.changes = changes;
         this.published = published;
     }
 
@@ -38,7 +40,7 @@ final class ExcludedAhead implements Fact {
             Attributes choice = Exclusions.lastChoice(link);
             found = published.equals(Attributes.NONE) || choice.equals(published.topic(ChoiceMarks.IN_FORCE))
                     ? Attributes.NONE
-                    : new PolledFact(topic(), QUERY).read(link).withTopic(ChoiceMarks.IN_FORCE, choice);
+                    : new PolledFact(changes, topic(), QUERY).read(link).withTopic(ChoiceMarks.IN_FORCE, choice);
         }
         return found;
     }

@@ -17,6 +17,7 @@ import java.util.Optional;
 
 /** Writes the database's attributes to its log when they change, so that they reach the mirror in commit order. */
 public final class FactWriter {
+    private final CatalogChanges changes;
     private final List<Fact> facts;
     private final ViewWatch views;
     private final AccessWatch access;
@@ -28,29 +29,34 @@ public final class FactWriter {
 
     /** @param published the attributes that the mirror has already */
     public FactWriter(SourceUrl url, SourceConnections links, Attributes published) {
+        changes = new CatalogChanges(links);
         access = new AccessWatch(published, links.database().environment());
-        views = new ViewWatch(links.database().environment(), published);
-        functions = new FunctionWatch(published);
-        names = new WriterLists(PolledFact.names(), SourceNames.NEW, published);
-        routines = new WriterLists(PolledFact.routines(), SourceRoutine.NEW, published);
-        domains = new WriterLists(PolledFact.domainTypes(), SourceDomain.CHANGED, published);
+        views = new ViewWatch(changes, links.database().environment(), published);
+        functions = new FunctionWatch(changes, published);
+        names = new WriterLists(PolledFact.names(changes), SourceNames.NEW, published);
+        routines = new WriterLists(PolledFact.routines(changes), SourceRoutine.NEW, published);
+        domains = new WriterLists(PolledFact.domainTypes(changes), SourceDomain.CHANGED, published);
         facts = List.of(
-                new ExcludedAhead(published),
+                new ExcludedAhead(changes, published),
                 new ZoneWatch(links, published),
-                new DefaultSettings(url),
-                PolledFact.exclusions(),
+                new DefaultSettings(changes, url),
+                PolledFact.exclusions(changes),
                 names.fact(),
-                PolledFact.comments(),
-                PolledFact.foreignKeys(),
-                PolledFact.sequences(),
-                PolledFact.partitionNumbers(),
-                PolledFact.domains(),
+                PolledFact.comments(changes),
+                PolledFact.foreignKeys(changes),
+                PolledFact.sequences(changes),
+                PolledFact.partitionNumbers(changes),
+                PolledFact.domains(changes),
                 domains.fact(),
-                PolledFact.unmirroredKinds(),
-                PolledFact.types(),
+                PolledFact.unmirroredKinds(changes),
+                PolledFact.types(changes),
                 routines.fact(),
-                new UsedCollations(links, published),
+                new UsedCollations(changes, links, published),
                 new PredefinedCollations(links, published));
+    }
+
+    public CatalogChanges changes() {
+        return changes;
     }
 
     public AccessWatch access() {
@@ -93,6 +99,7 @@ public final class FactWriter {
 
     public void announceChanges(SourceConnection link) {
         access.poll(link);
+        changes.poll(link, access.number());
         functions.announceChanges(link);
         views.begin(link); // A view that joins the mirror is about to leave the list of what hides its namesakes.
         names.beforeLook(link);

@@ -22,9 +22,8 @@ final class FunctionWatch {
     /** Each costs a short wait for a lock, and the ticks that prove the mirror's freshness wait meanwhile. */
     private static final int MAX_FAILURES = 10;
 
-    private final Fact digest = new PolledFact(SourceFunction.TOPIC, "SELECT '', @mirror@.functions_digest()");
-    private final PolledFact versions =
-            new PolledFact(SourceFunction.TOPIC, "SELECT * FROM @mirror@.function_versions()");
+    private final Fact digest;
+    private final PolledFact versions;
     private final Map<String, String> announced;
 
     /** Those that failed go to the back, so that a locked table holds up only the functions that read it. */
@@ -39,7 +38,9 @@ final class FunctionWatch {
     private boolean hasBegun;
     private int failures;
 
-    FunctionWatch(Attributes published) {
+    FunctionWatch(CatalogChanges changes, Attributes published) {
+        digest = new PolledFact(changes, SourceFunction.TOPIC, "SELECT '', @mirror@.functions_digest()");
+        versions = new PolledFact(changes, SourceFunction.TOPIC, "SELECT * FROM @mirror@.function_versions()");
         announced = new HashMap<>(
                 Maps.transformValues(published.topic(SourceFunction.TOPIC).values(), _ -> ""));
     }
@@ -53,7 +54,8 @@ final class FunctionWatch {
     void announceChanges(SourceConnection link) {
         Iterables.consumingIterable(doubted).forEach(due::add);
         Attributes newest = digest.read(link);
-        if (!newest.equals(digestOfNow) && versions.isDue(link)) {
+        if (!newest.equals(digestOfNow) && versions.isRested(link)) {
+            versions.hurry();
             digestOfNow = newest;
             now = versions.read(link).values();
             Sets.union(now.keySet(), announced.keySet()).stream()

@@ -42,7 +42,11 @@ final class NamedSettings {
             WHERE setrole IN (0, (SELECT oid FROM pg_roles WHERE rolname = session_user)) AND option_name COLLATE "C" ~ '^[!-~]+$'
               AND setdatabase IN (0, (SELECT oid FROM pg_database WHERE datname = current_database()))""";
 
-    private final Fact literals = new PolledFact(SessionDefaults.TOPIC, NAMES);
+    private final Fact literals;
+
+    NamedSettings(CatalogChanges changes) {
+        literals = new PolledFact(changes, SessionDefaults.TOPIC, NAMES);
+    }
 
     Set<String> names(SourceConnection link) {
         return literals.read(link).values().keySet();

@@ -14,28 +14,28 @@ import io.tidewater.table.schema.SourceRoutine;
 import io.tidewater.table.schema.SourceType;
 import io.tidewater.table.schema.UnmirroredKinds;
 import java.util.Map;
-import java.util.OptionalLong;
 import java.util.stream.Collectors;
 
-/** A fact whose query gives names and values, and may read a large catalog whole. So it rests between looks. */
+/** A fact whose query gives names and values, as a {@link CatalogPoll}. */
 final class PolledFact implements Fact {
-    private static final int REST_PER_WORK = 20;
-
     private final String topic;
-    private final String query;
-    private Attributes found = Attributes.NONE;
-    private OptionalLong dueNanos = OptionalLong.empty();
+    private final CatalogPoll<Attributes> poll;
 
-    PolledFact(String topic, String query) {
+    PolledFact(CatalogChanges changes, String topic, String query) {
         this.topic = topic;
-        this.query =
+        String convertible =
                 "WITH found(name, value) AS MATERIALIZED (%s) SELECT * FROM found WHERE @mirror@.is_convertible(name || ' ' || value)"
                         .formatted(query);
+        poll = new CatalogPoll<>(
+                changes,
+                link -> Attributes.of(
+                        link.query(convertible, row -> Map.entry(row.getString(1), row.getString(2))).stream()
+                                .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue))));
     }
 
     /** The {@link SourceNames}. Only a namesake can hide a table or view, so few names are ever listed. */
-    static PolledFact names() {
-        return new PolledFact(SourceNames.TOPIC, """
+    static PolledFact names(CatalogChanges changes) {
+        return new PolledFact(changes, SourceNames.TOPIC, """
                 WITH namesakes AS MATERIALIZED (
                   SELECT oid, relname, relnamespace FROM (
                     SELECT oid, relname, relnamespace, holds_rows, is_partition, count(*) FILTER (WHERE holds_rows) OVER (PARTITION BY relname) AS tables,
@@ -53,13 +53,14 @@ final class PolledFact implements Fact {
     }
 
     /** The record of {@link Exclusions}, which reading also brings up to date in the database. */
-    static Fact exclusions() {
-        return new PolledFact(Exclusions.RECORD, "SELECT key, value::text FROM jsonb_each(@mirror@.remember(false))");
+    static Fact exclusions(CatalogChanges changes) {
+        return new PolledFact(
+                changes, Exclusions.RECORD, "SELECT key, value::text FROM jsonb_each(@mirror@.remember(false))");
     }
 
     /** Each {@link Comment} on what is mirrored, unless a table's are too large for a notice. */
-    static Fact comments() {
-        return new PolledFact(Comment.TOPIC, """
+    static Fact comments(CatalogChanges changes) {
+        return new PolledFact(changes, Comment.TOPIC, """
                 WITH commented AS MATERIALIZED (
                   SELECT objoid, array_agg(objsubid) AS parts, array_agg(description) AS texts FROM pg_description
                   WHERE classoid = 'pg_class'::regclass AND objoid >= 16384 GROUP BY objoid HAVING sum(octet_length(description)) < 1000000)
@@ -71,8 +72,8 @@ final class PolledFact implements Fact {
     }
 
     /** Each {@link ForeignKey} of a mirrored table. */
-    static Fact foreignKeys() {
-        return new PolledFact(ForeignKey.TOPIC, """
+    static Fact foreignKeys(CatalogChanges changes) {
+        return new PolledFact(changes, ForeignKey.TOPIC, """
                 WITH keys AS MATERIALIZED (
                   SELECT conrelid, json_agg(json_build_object('name', conname, 'column_ids', conkey, 'target', confrelid::bigint,
                     'target_column_ids', confkey, 'on_update', confupdtype, 'on_delete', confdeltype, 'match', confmatchtype,
@@ -82,8 +83,8 @@ final class PolledFact implements Fact {
     }
 
     /** Each {@link OwnedSequence}. Reading {@code pg_sequences} itself could lock them. */
-    static Fact sequences() {
-        return new PolledFact(OwnedSequence.TOPIC, """
+    static Fact sequences(CatalogChanges changes) {
+        return new PolledFact(changes, OwnedSequence.TOPIC, """
                 SELECT refobjid::text, json_agg(json_build_object('catalog', json_build_object('schemaname', nspname, 'sequencename', relname,
                   'data_type', seqtypid::text, 'start_value', seqstart::text, 'min_value', seqmin::text, 'max_value', seqmax::text,
                   'increment_by', seqincrement::text, 'cycle', seqcycle::text, 'cache_size', seqcache::text)) ORDER BY seqrelid)::text
@@ -94,8 +95,8 @@ final class PolledFact implements Fact {
     }
 
     /** Each {@link PartitionNumbers}. */
-    static Fact partitionNumbers() {
-        return new PolledFact(PartitionNumbers.TOPIC, """
+    static Fact partitionNumbers(CatalogChanges changes) {
+        return new PolledFact(changes, PartitionNumbers.TOPIC, """
                 WITH differing AS MATERIALIZED (
                   SELECT c.oid, root.oid AS root, shifts FROM pg_class c JOIN pg_class root ON root.oid = pg_partition_root(c.oid), LATERAL (
                     SELECT json_object_agg(number, shift ORDER BY number) FROM (
@@ -110,8 +111,8 @@ final class PolledFact implements Fact {
     }
 
     /** Each {@link ColumnDomain} of what is mirrored. The triggers announce nothing when a domain is altered. */
-    static Fact domains() {
-        return new PolledFact(ColumnDomain.TOPIC, """
+    static Fact domains(CatalogChanges changes) {
+        return new PolledFact(changes, ColumnDomain.TOPIC, """
                 WITH described AS MATERIALIZED (
                   SELECT type, domain, depth FROM pg_type, unnest(ARRAY[oid, nullif(typarray, 0)]) type,
                     @mirror@.describe_domains(type) WITH ORDINALITY domains(domain, depth) WHERE typtype = 'd'),
@@ -126,8 +127,8 @@ final class PolledFact implements Fact {
     }
 
     /** Each {@link SourceDomain}, but for those that only unmirrored columns have, since a check may list excluded values. Their namesakes are listed bare. */
-    static PolledFact domainTypes() {
-        return new PolledFact(SourceDomain.TOPIC, """
+    static PolledFact domainTypes(CatalogChanges changes) {
+        return new PolledFact(changes, SourceDomain.TOPIC, """
                 WITH RECURSIVE uses AS (
                   SELECT atttypid, attrelid, attnum FROM pg_attribute WHERE @mirror@.excludes_anything()
                     AND CASE WHEN atttypid >= 16384 THEN @mirror@.mirrors_view(attrelid) IS NOT TRUE END
@@ -154,8 +155,8 @@ final class PolledFact implements Fact {
     }
 
     /** The {@link UnmirroredKinds}. */
-    static Fact unmirroredKinds() {
-        return new PolledFact(UnmirroredKinds.TOPIC, """
+    static Fact unmirroredKinds(CatalogChanges changes) {
+        return new PolledFact(changes, UnmirroredKinds.TOPIC, """
                 WITH relations AS MATERIALIZED (
                   SELECT c.oid, nspname, relname, relkind, relpersistence, coalesce(pg_partition_root(c.oid), c.oid) AS root
                   FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
@@ -177,8 +178,8 @@ final class PolledFact implements Fact {
     }
 
     /** Each {@link SourceType}. */
-    static Fact types() {
-        return new PolledFact(SourceType.TOPIC, """
+    static Fact types(CatalogChanges changes) {
+        return new PolledFact(changes, SourceType.TOPIC, """
                 WITH RECURSIVE typed AS MATERIALIZED (
                   SELECT attrelid, array_agg(attnum) AS numbers, array_agg(atttypid) AS types FROM pg_attribute
                   WHERE attrelid >= 16384 AND atttypid >= 16384 GROUP BY attrelid),
@@ -208,19 +209,17 @@ final class PolledFact implements Fact {
     }
 
     /** Each {@link SourceRoutine}. */
-    static PolledFact routines() {
-        return new PolledFact(SourceRoutine.TOPIC, "SELECT * FROM @mirror@.routines()");
+    static PolledFact routines(CatalogChanges changes) {
+        return new PolledFact(changes, SourceRoutine.TOPIC, "SELECT * FROM @mirror@.routines()");
     }
 
     /** The next read looks afresh. */
     void hurry() {
-        dueNanos = OptionalLong.empty();
+        poll.hurry();
     }
 
-    /** Whether the next read would look afresh. */
-    boolean isDue(SourceConnection link) {
-        long now = link.environment().nanoTime();
-        return now - dueNanos.orElse(now) >= 0;
+    boolean isRested(SourceConnection link) {
+        return poll.isRested(link);
     }
 
     @Override
@@ -230,13 +229,6 @@ final class PolledFact implements Fact {
 
     @Override
     public Attributes read(SourceConnection link) {
-        if (isDue(link)) {
-            long start = link.environment().nanoTime();
-            found = Attributes.of(link.query(query, row -> Map.entry(row.getString(1), row.getString(2))).stream()
-                    .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue)));
-            dueNanos =
-                    OptionalLong.of(start + REST_PER_WORK * (link.environment().nanoTime() - start));
-        }
-        return found;
+        return poll.read(link);
     }
 }

@@ -40,12 +40,13 @@ public final class Preview {
         var preview = new Preview(link);
         Attributes facts = Attributes.NONE;
         try (var links = new SourceConnections(database)) {
+            var changes = new CatalogChanges(links);
             for (Fact fact : List.of(
-                    new DefaultSettings(database.url()),
-                    PolledFact.names(),
-                    PolledFact.routines(),
-                    PolledFact.domainTypes(),
-                    new UsedCollations(links, Attributes.NONE))) {
+                    new DefaultSettings(changes, database.url()),
+                    PolledFact.names(changes),
+                    PolledFact.routines(changes),
+                    PolledFact.domainTypes(changes),
+                    new UsedCollations(changes, links, Attributes.NONE))) {
                 facts = facts.withTopic(fact.topic(), fact.read(link));
             }
         }

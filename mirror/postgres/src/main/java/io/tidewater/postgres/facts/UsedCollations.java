@@ -35,13 +35,17 @@ final class UsedCollations implements Fact {
     private static final int READS_PER_SCAN = 10;
 
     private final SourceConnections links;
+    private final CatalogPoll<List<Long>> recorded;
+    private final CatalogPoll<List<Long>> pinned;
     private final Set<Long> ids = new TreeSet<>(Set.of(Collations.DEFAULT));
     private Attributes attributes;
     private @Nullable CollationExaminer examiner;
     private List<Listed> listed = List.of();
     private long reads;
 
-    UsedCollations(SourceConnections links, Attributes database) {
+    UsedCollations(CatalogChanges changes, SourceConnections links, Attributes database) {
+        this.recorded = new CatalogPoll<>(changes, link -> link.query(IDS, row -> row.getLong(1)));
+        this.pinned = new CatalogPoll<>(changes, link -> link.query(PINNED_IDS, row -> row.getLong(1)));
         this.links = links;
         this.attributes = database.topic(topic());
     }
@@ -54,7 +58,10 @@ final class UsedCollations implements Fact {
     @Override
     public Attributes read(SourceConnection link) {
         boolean thorough = reads++ % READS_PER_SCAN == 0;
-        boolean more = ids.addAll(link.query(thorough ? IDS + "UNION " + PINNED_IDS : IDS, row -> row.getLong(1)));
+        boolean more = ids.addAll(recorded.read(link));
+        if (thorough) {
+            ids.addAll(pinned.read(link));
+        }
         List<Listed> now = thorough || more ? CollationExaminer.list(link, List.copyOf(ids)) : listed;
         if (now.equals(listed)) {
             return attributes;

@@ -42,9 +42,7 @@ final class ViewWatch {
             WHERE heading IS NOT NULL AND (? OR NOT (heading ->> 'permitted')::boolean OR (heading ->> 'column_privileges')::boolean)""";
 
     /** A value for each view that changes whenever its description may have. Reading them locks nothing. */
-    private final Environment environment;
-
-    private final Fact versions = new PolledFact(SourceView.TOPIC, """
+    private static final String VERSIONS = """
             WITH views AS MATERIALIZED (
               SELECT oid, xmin, relowner FROM pg_class WHERE CASE WHEN relkind = 'v' AND oid >= 16384 THEN @mirror@.mirrors_view(oid) END),
             uses AS MATERIALIZED (
@@ -71,8 +69,10 @@ final class ViewWatch {
               SELECT oid, string_agg(version, ' ' ORDER BY catalog, object) AS versions FROM uses JOIN objects USING (catalog, object) GROUP BY oid
             ) used ON used.oid = v.oid LEFT JOIN (
               SELECT attrelid, string_agg(name, ' ' ORDER BY atttypid) AS type_names FROM columns JOIN types USING (atttypid) GROUP BY attrelid
-            ) typed ON attrelid = v.oid""");
+            ) typed ON attrelid = v.oid""";
 
+    private final Environment environment;
+    private final Fact versions;
     private final Map<String, String> announced;
 
     /** Those that failed go to the back, so that a locked table holds up only its own views. */
@@ -88,7 +88,8 @@ final class ViewWatch {
 
     private boolean hasBegun;
 
-    ViewWatch(Environment environment, Attributes published) {
+    ViewWatch(CatalogChanges changes, Environment environment, Attributes published) {
+        versions = new PolledFact(changes, SourceView.TOPIC, VERSIONS);
         this.environment = environment;
         announced = new HashMap<>(
                 Maps.transformValues(published.topic(SourceView.TOPIC).values(), _ -> ""));

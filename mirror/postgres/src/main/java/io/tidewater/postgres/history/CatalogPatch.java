@@ -33,7 +33,7 @@ record CatalogPatch(String base, List<MirroredTable> tables, Set<Integer> droppe
     }
 
     /** Its tables, by identity. One that has not changed is the same object in the next catalog. */
-    static Set<MirroredTable> instancesOf(MirrorCatalog.Stored catalog) {
+    private static Set<MirroredTable> instancesOf(MirrorCatalog.Stored catalog) {
         Set<MirroredTable> tables = Sets.newIdentityHashSet();
         tables.addAll(catalog.tables());
         return tables;

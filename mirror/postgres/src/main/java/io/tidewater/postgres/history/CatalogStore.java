@@ -9,7 +9,6 @@ import io.tidewater.objects.ObjectStore;
 import io.tidewater.objects.Retries;
 import io.tidewater.objects.StoreException;
 import io.tidewater.postgres.schema.MirrorCatalog;
-import io.tidewater.postgres.schema.MirroredTable;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -18,10 +17,11 @@ import java.time.Duration;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import java.util.zip.Deflater;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
 import org.slf4j.Logger;
@@ -41,14 +41,18 @@ public final class CatalogStore {
     private static final int MANY_TABLES = 256;
 
     /** @param base the whole one that it is a patch of */
-    private record Version(String key, MirrorCatalog.Stored catalog, Optional<Version> base) {
+    private record Version(String key, MirrorCatalog.Frozen frozen, Optional<Version> base) {
+        MirrorCatalog.Stored catalog() {
+            return frozen.stored().get();
+        }
+
         List<Version> needed() {
             return Stream.concat(base.stream(), Stream.of(this)).toList();
         }
 
         Object content() {
-            return base.<Object>map(it -> CatalogPatch.between(it.key, it.catalog, catalog))
-                    .orElse(catalog);
+            return base.<Object>map(it -> CatalogPatch.between(it.key, it.catalog(), catalog()))
+                    .orElseGet(this::catalog);
         }
     }
 
@@ -68,7 +72,8 @@ public final class CatalogStore {
     /** Since the last load. Another node may have deleted any earlier one. */
     private Optional<Staged> lastWhole = Optional.empty();
 
-    private Set<MirroredTable> tablesOfLastWhole = Set.of();
+    /** How many tables the patches of that one have held, over all that were stored. */
+    private AtomicLong patched = new AtomicLong();
 
     private String swept = "";
     private long sweptNanos;
@@ -79,24 +84,25 @@ public final class CatalogStore {
     }
 
     /** Returns the catalog's key. It is stored only if an entry comes to name it, so a run of DDL costs one object. */
-    public String stage(long position, MirrorCatalog.Stored catalog) {
-        int tables = catalog.tables().size();
+    public String stage(long position, MirrorCatalog.Frozen catalog) {
+        long changed = lastWhole
+                .map(whole -> catalog.definitions() - whole.version().frozen().definitions())
+                .orElse(0L);
+        AtomicLong cost = patched;
         // Patches grow with each change. This limit makes them and the whole ones cost alike.
-        Optional<Staged> base = lastWhole.filter(_ -> tables >= MANY_TABLES
-                && catalog.tables().stream()
-                                .filter(it -> !tablesOfLastWhole.contains(it))
-                                .count()
-                        < Math.sqrt(2.0 * tables));
+        Optional<Staged> base =
+                lastWhole.filter(_ -> catalog.tables() >= MANY_TABLES && cost.get() + changed < catalog.tables());
         String key = "%s%019d-%s%s".formatted(PREFIX, position, environment.newId(), base.isPresent() ? PATCH : "");
         var version = new Version(key, catalog, base.map(Staged::version));
         var next = new Staged(version, Suppliers.memoize(() -> {
             base.ifPresent(Staged::store);
             write(version);
+            cost.addAndGet(changed);
             return key;
         }));
         staged.put(key, next);
         if (base.isEmpty()) {
-            tablesOfLastWhole = CatalogPatch.instancesOf(catalog);
+            patched = new AtomicLong();
             lastWhole = Optional.of(next);
         }
         return key;
@@ -113,7 +119,11 @@ public final class CatalogStore {
 
     private static byte[] compressed(Object catalog) {
         var bytes = new ByteArrayOutputStream();
-        try (var out = new GZIPOutputStream(bytes)) {
+        try (var out = new GZIPOutputStream(bytes, 1 << 16) {
+            {
+                def.setLevel(Deflater.BEST_SPEED); // The next entry waits for it.
+            }
+        }) {
             out.write(Json.bytes(catalog));
         } catch (IOException e) {
             throw new UncheckedIOException(e);
@@ -146,11 +156,15 @@ public final class CatalogStore {
         }
         try (var in = new GZIPInputStream(new ByteArrayInputStream(bytes))) {
             if (!key.endsWith(PATCH)) {
-                return Optional.of(
-                        new Version(key, Json.parse(in.readAllBytes(), MirrorCatalog.Stored.class), Optional.empty()));
+                return Optional.of(new Version(
+                        key,
+                        MirrorCatalog.Frozen.of(Json.parse(in.readAllBytes(), MirrorCatalog.Stored.class)),
+                        Optional.empty()));
             }
             CatalogPatch patch = Json.parse(in.readAllBytes(), CatalogPatch.class);
-            return read(patch.base()).map(base -> new Version(key, patch.appliedTo(base.catalog()), Optional.of(base)));
+            return read(patch.base())
+                    .map(base -> new Version(
+                            key, MirrorCatalog.Frozen.of(patch.appliedTo(base.catalog())), Optional.of(base)));
         } catch (IOException e) {
             LOG.warn("{} in the store is damaged: {}", key, e.getMessage());
             return Optional.empty();

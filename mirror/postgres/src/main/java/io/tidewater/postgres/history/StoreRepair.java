@@ -87,7 +87,7 @@ public final class StoreRepair {
                                 .map(TableState::schema)
                                 .toList(),
                         misfit.state().database()));
-        String key = catalogs.stage(position.value(), catalog);
+        String key = catalogs.stage(position.value(), MirrorCatalog.Frozen.of(catalog));
         catalogs.ensureStored(key);
         var cursor = new SourceCursor(
                 last.cursor().map(SourceCursor::identity).orElse(""),

@@ -29,7 +29,7 @@ final class Clashes {
                 HAVING count(*) > 0
                 """, row -> row.getString(1)));
         clashes.add(
-                "Appears in dumps, so a restore without errors needs a superuser and Tidewater's schema. Run `postgres uninstall` before a pg_restore --clean of a dump that lacks a table.");
+                "Appears in dumps. To restore one without it, give pg_restore -L the list from `pg_restore -l DUMP | grep -Ev 'tidewater_[0-9a-f]{12}'`. Run `postgres uninstall` before a pg_restore --clean of a dump that lacks a table.");
         return clashes;
     }
 }

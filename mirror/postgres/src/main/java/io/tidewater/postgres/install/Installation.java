@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.common.hash.Hashing;
 import com.google.common.io.Resources;
 import io.tidewater.base.ClusterConfig;
+import io.tidewater.base.Json;
 import io.tidewater.base.RetryPolicy;
 import io.tidewater.base.UserError;
 import io.tidewater.postgres.connection.DatabaseException;
@@ -229,6 +230,18 @@ public final class Installation {
             link.run(link.named(
                     "SET lock_timeout = 0; LOCK TABLE @mirror@.install_lock IN SHARE UPDATE EXCLUSIVE MODE"));
         }
+    }
+
+    /** What an install runs, for review. It has no secret, and needs no connection. */
+    public static String printed(ClusterConfig config) {
+        return (resource("preface.sql")
+                        + script()
+                        + "SELECT @mirror@.reset_headroom(), @mirror@.configure('%s');\n"
+                                .formatted(
+                                        Json.text(InstalledSettings.of(config)).replace("'", "''"))
+                        + "SELECT @mirror@.keep_prefix('a secret of the cluster'), @mirror@.fit_privileges();\n"
+                        + script("event-triggers"))
+                .replace("@mirror@", SourceDatabase.of(config).name());
     }
 
     static String script() {

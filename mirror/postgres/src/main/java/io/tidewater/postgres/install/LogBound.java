@@ -75,9 +75,12 @@ public record LogBound(
                             .formatted(size((double) kept));
         }
         boolean byServer = kept >= 0 && kept / 2 < wanted.maxBacklog();
-        return "Adds a trigger to each mirrored table that refuses writes past %s (%s of log, from any database of this server), even while Tidewater is down."
-                .formatted(byServer ? "half of max_slot_wal_keep_size" : "source.max_backlog", size((double)
-                        (byServer ? kept / 2 : wanted.maxBacklog())));
+        return ("Refuses your application's writes to mirrored tables, with the error 53000, whenever the mirror is behind or stopped for so long that the log it holds grows past %s (%s, from any database of this server). "
+                        + "A trigger on each table does that, even while Tidewater is down, so that the disk does not fill. To allow more, raise %s; to never refuse, set source.guard=off.")
+                .formatted(
+                        byServer ? "half of max_slot_wal_keep_size" : "source.max_backlog",
+                        size((double) (byServer ? kept / 2 : wanted.maxBacklog())),
+                        byServer ? "max_slot_wal_keep_size in PostgreSQL" : "source.max_backlog");
     }
 
     /** The log that counts against {@code source.max_backlog}, in bytes. */

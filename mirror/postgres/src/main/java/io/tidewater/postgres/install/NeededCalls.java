@@ -6,11 +6,15 @@ import io.tidewater.postgres.connection.SourceConnection;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /** Tries the calls of capture that a managed service may lack, refuse or answer otherwise. It changes nothing. */
 final class NeededCalls {
     /** No slot can be named {@code -}, and PostgreSQL says so only after it has checked all else. */
     private static final ImmutableSet<String> NO_SUCH_SLOT = ImmutableSet.of("42704", "42602");
+
+    /** Aurora is reported to give another place only at times. */
+    private static final int MESSAGES_TRIED = 20;
 
     private NeededCalls() {}
 
@@ -31,7 +35,7 @@ final class NeededCalls {
                 "pg_create_logical_replication_slot('-', 'pgoutput')",
                 "pg_replication_slot_advance('-', '0/1')",
                 "pg_drop_replication_slot('-')");
-        return problems.isEmpty() && !tellsPlacesOfMessages(link)
+        return problems.isEmpty() && !IntStream.range(0, MESSAGES_TRIED).allMatch(_ -> tellsPlacesOfMessages(link))
                 ? List.of(
                         "pg_logical_emit_message does not return the message's place in the log, by which capture tells its own messages from forged ones.")
                 : problems;

@@ -25,6 +25,9 @@ public final class Readiness {
     private static final String OR_LEAVE_OUT =
             "Or leave those tables out, as a managed service's own must be: --set source.tables='public.*' mirrors only that schema.";
 
+    private static final String ON_SUPABASE =
+            "Supabase grants nobody the roles that own its schemas, such as auth and storage. Name your own schemas in source.tables.";
+
     private Readiness() {}
 
     /**
@@ -68,6 +71,10 @@ public final class Readiness {
             Ownership.claim(link);
             Installation.installInTransaction(link, config);
             Collection<String> outOfReach = Installation.outOfReach(link).values();
+            if (!outOfReach.isEmpty() && link.test("SELECT to_regrole('supabase_admin') IS NOT NULL")) {
+                outOfReach = Stream.concat(Stream.of(ON_SUPABASE), outOfReach.stream())
+                        .toList();
+            }
             if (!outOfReach.isEmpty()) {
                 refuse(
                         database,
@@ -104,7 +111,7 @@ public final class Readiness {
         require.accept("NOT pg_is_in_recovery()", "It is a standby. Give the primary's address.");
         require.accept(
                 "current_setting('wal_level') = 'logical'",
-                "Run ALTER SYSTEM SET wal_level = logical (on RDS, set rds.logical_replication; on Cloud SQL, cloudsql.logical_decoding), and restart PostgreSQL.");
+                "Run ALTER SYSTEM SET wal_level = logical (on RDS, set rds.logical_replication; on Cloud SQL, cloudsql.logical_decoding; on Azure or Neon, change it in the console), and restart PostgreSQL.");
         require.accept(
                 "current_setting('max_replication_slots')::int >= 2 + (SELECT count(*) FROM pg_replication_slots WHERE slot_name <> '@mirror@')",
                 "Two replication slots must be free, one of them for `verify`. Raise max_replication_slots, and restart PostgreSQL.");
@@ -126,7 +133,7 @@ public final class Readiness {
                         .formatted(link.one("SELECT quote_ident(current_database())", row -> row.getString(1)), user));
         if (lacksEventTriggers(link)) {
             problems.add(
-                    "The role may not create the event triggers that follow DDL. Run ALTER ROLE %1$s SUPERUSER, which you can take back after the first `up`. On RDS or Cloud SQL, GRANT rds_superuser or cloudsqlsuperuser TO %1$s."
+                    "The role may not create the event triggers that follow DDL. Run ALTER ROLE %1$s SUPERUSER, which you can take back after the first `up`. On RDS or Cloud SQL, GRANT rds_superuser or cloudsqlsuperuser TO %1$s; on Azure or Neon, azure_pg_admin or neon_superuser."
                             .formatted(user));
         }
         return problems;
@@ -185,6 +192,11 @@ public final class Readiness {
         lines.add(LogBound.planned(link, config));
         lines.addAll(Clashes.lesser(link));
         lines.addAll(NeededCalls.drawbacks(link));
+        lines.addAll(link.query("""
+                SELECT format('Catches up more slowly than it could, because only %s replication slots are free. Raise max_replication_slots by %s.', free, 8 - free)
+                FROM (SELECT current_setting('max_replication_slots')::int - count(*) FROM pg_replication_slots
+                  WHERE NOT starts_with(slot_name, '@mirror@')) slots(free) WHERE free < 8""", row -> row.getString(1)));
+        lines.addAll(Hosts.notes(link));
         lines.addAll(drawbacks(MinorRelease.of(link)));
         return lines;
     }

@@ -304,6 +304,11 @@ public final class MirrorWriter {
         return index.covers(table);
     }
 
+    /** See {@link RowIndex#follow}. */
+    public boolean reindex(MirroredTable before, MirroredTable now) {
+        return index.follow(before, now);
+    }
+
     /** See {@link RowIndex#load}. */
     public RowScan loadIndex(Snapshot mirror, MirroredTable table) {
         return index.load(mirror, table, nextRowId);

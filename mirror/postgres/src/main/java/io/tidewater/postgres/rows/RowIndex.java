@@ -5,18 +5,23 @@ import static java.util.Objects.requireNonNullElse;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.collect.Sets;
+import com.google.common.hash.HashCode;
+import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import com.google.common.primitives.Ints;
 import com.google.common.primitives.Longs;
 import io.tidewater.base.Environment;
 import io.tidewater.capture.ResumeRequest;
 import io.tidewater.capture.disk.JournaledMap;
+import io.tidewater.capture.table.RowParts;
 import io.tidewater.postgres.schema.MirroredTable;
 import io.tidewater.scan.ScanRequest;
 import io.tidewater.scan.snapshot.Snapshot;
 import io.tidewater.table.filter.Filter;
 import io.tidewater.table.row.RowWriter;
 import io.tidewater.table.schema.Column;
+import io.tidewater.table.schema.ColumnType;
+import io.tidewater.table.schema.Value;
 import io.tidewater.table.vector.ColumnVector;
 import io.tidewater.table.vector.LongVector;
 import java.nio.ByteBuffer;
@@ -26,9 +31,12 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the id of a row by its content, for tables without a key. It is a cache on local disk, which outlasts a
@@ -38,6 +46,8 @@ import java.util.concurrent.atomic.LongAdder;
 public final class RowIndex {
     /** Why a table is held or copied again. */
     public static final String WHY_NEEDED = "rows are deleted from it, and without a key they must be indexed";
+
+    public static final String WHY_COPIED = "DDL changed it, and its rows are indexed by their content";
 
     /** A key is the table's id, a 128-bit hash of the row, and the row's id. */
     private static final int CONTENT_BYTES = 20;
@@ -54,6 +64,13 @@ public final class RowIndex {
     private final LongAdder loads;
     private final JournaledMap map;
     private final Set<Long> coveredOids;
+    private final Map<Long, Long> resumedAfter;
+
+    /** By a table's id, how many columns it had before it first gained one while it was indexed. */
+    private final Map<Integer, OptionalInt> firstWidths = new HashMap<>();
+
+    private long lastCommit;
+
     /** The ids of the tables that version 0.5.0 indexed, and whose {@link InheritedIds} have yet to be read. */
     private final Set<Integer> inherited = new HashSet<>();
     /** By a table's oid. A lower id counts only if it is among the {@link InheritedIds}. */
@@ -68,8 +85,17 @@ public final class RowIndex {
             .maximumSize(REMEMBERED_CONTENTS)
             .build();
 
-    /** @param coveredOids the tables to cover, to which it adds those that the next index must */
-    public RowIndex(Environment environment, JournaledMap map, Set<Long> coveredOids, LongAdder loads) {
+    /**
+     * @param coveredOids the tables to cover, to which it adds those that the next index must
+     * @param resumedAfter by the oid of each of those, the last commit before the one that needed it
+     */
+    public RowIndex(
+            Environment environment,
+            JournaledMap map,
+            Set<Long> coveredOids,
+            Map<Long, Long> resumedAfter,
+            LongAdder loads) {
+        this.resumedAfter = resumedAfter;
         this.environment = environment;
         this.loads = loads;
         this.map = map;
@@ -175,6 +201,7 @@ public final class RowIndex {
     /** Takes out one row with this content, and returns its id. */
     OptionalLong remove(MirroredTable table, byte[] row, int offset, int length) {
         if (coveredOids.add(table.source().oid())) {
+            resumedAfter.put(table.source().oid(), lastCommit);
             throw new ResumeRequest("rows are deleted from %s, which has no key, so its rows are being indexed"
                     .formatted(table.source()));
         }
@@ -197,6 +224,43 @@ public final class RowIndex {
         return OptionalLong.empty();
     }
 
+    /**
+     * Follows DDL on a table's columns. New ones leave the keys as they are. After any other change the table is no
+     * longer covered, until a delete needs that again. Returns false if this very transaction has such a delete.
+     */
+    boolean follow(MirroredTable before, MirroredTable now) {
+        if (!covers(before)) {
+            return true;
+        }
+        long oid = before.source().oid();
+        List<Column> old = before.schema().sourceColumns();
+        List<Column> fresh = now.schema().sourceColumns();
+        if (fresh.size() >= old.size()
+                && IntStream.range(0, old.size()).allMatch(i -> keepsValues(old.get(i), fresh.get(i)))) {
+            if (fresh.size() > old.size() && firstWidth(before).isEmpty()) {
+                map.change(widthKey(before), null, Ints.toByteArray(old.size()));
+                firstWidths.put(before.id(), OptionalInt.of(old.size()));
+            }
+            return true;
+        }
+        if (lastCommit <= resumedAfter.getOrDefault(oid, -1L)) {
+            return false;
+        }
+        map.change(completeKey(oid), null, null); // Undoing this cannot bring the rows back.
+        deleteRows(before);
+        coveredOids.remove(oid);
+        firstSoundIds.remove(oid);
+        return true;
+    }
+
+    private static boolean keepsValues(Column before, Column now) {
+        return before.id() == now.id()
+                && before.initialDefault().equals(now.initialDefault())
+                && (before.type().equals(now.type())
+                        || (before.type().kind() == now.type().kind()
+                                && now.type().kind() == ColumnType.Kind.OTHER));
+    }
+
     void clear(MirroredTable table) {
         if (covers(table)) {
             // Undoing this cannot bring the rows back, so it leaves the table to be read again.
@@ -206,10 +270,12 @@ public final class RowIndex {
     }
 
     void committed(long position) {
+        lastCommit = position;
         map.committed(position);
     }
 
     private void deleteRows(MirroredTable table) {
+        firstWidths.remove(table.id());
         map.deleteRange(Ints.toByteArray(table.id()), Ints.toByteArray(table.id() + 1));
     }
 
@@ -217,10 +283,43 @@ public final class RowIndex {
         return ByteBuffer.allocate(1 + Long.BYTES).put(COMPLETE).putLong(oid).array();
     }
 
-    private static byte[] key(MirroredTable table, byte[] row, int offset, int length, long id) {
+    private static byte[] widthKey(MirroredTable table) {
+        return Ints.toByteArray(table.id());
+    }
+
+    private OptionalInt firstWidth(MirroredTable table) {
+        return firstWidths.computeIfAbsent(
+                table.id(),
+                _ -> map.get(widthKey(table)).stream()
+                        .mapToInt(Ints::fromByteArray)
+                        .findFirst());
+    }
+
+    /** A row counts without the later columns at its end that still have what older rows show there. */
+    private HashCode hash(MirroredTable table, byte[] row, int offset, int length) {
+        OptionalInt first = firstWidth(table);
+        if (first.isEmpty()) {
+            return Hashing.sha256().hashBytes(row, offset, length);
+        }
+        List<Column> columns = table.schema().sourceColumns();
+        List<@Nullable Value> values = RowParts.values(table.schema(), row, offset);
+        int width = columns.size();
+        while (width > first.getAsInt()
+                && columns.get(width - 1).initialDefault().equals(Optional.ofNullable(values.get(width - 1)))) {
+            width--;
+        }
+        RowWriter shorter = new RowWriter().begin(width + 1);
+        values.subList(0, width).forEach(shorter::add);
+        shorter.addLong(0);
+        Hasher hasher = Hashing.sha256().newHasher().putBytes(shorter.buffer(), 0, shorter.length());
+        // Rows of two widths may have the same bytes, but those of the first end in a zero.
+        return (width > first.getAsInt() ? hasher.putInt(width).putByte((byte) 1) : hasher).hash();
+    }
+
+    private byte[] key(MirroredTable table, byte[] row, int offset, int length, long id) {
         return ByteBuffer.allocate(CONTENT_BYTES + Long.BYTES)
                 .putInt(table.id())
-                .put(Hashing.sha256().hashBytes(row, offset, length).asBytes(), 0, CONTENT_BYTES - Integer.BYTES)
+                .put(hash(table, row, offset, length).asBytes(), 0, CONTENT_BYTES - Integer.BYTES)
                 .putLong(id)
                 .array();
     }

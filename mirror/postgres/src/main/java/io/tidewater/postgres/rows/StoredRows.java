@@ -160,11 +160,17 @@ public final class StoredRows {
         mirrorWriter.truncate(table);
     }
 
-    /** Truncates a table and inserts its rows again, unless they are many. */
+    /** Whether the mirror has all the table's columns, and not too many rows to {@link #repeat}. */
+    public boolean mayRepeat(MirroredTable table) {
+        return mirror().filter(it -> rows(it, table) <= MANY_ROWS)
+                .flatMap(it -> schemaIn(it, table.id()))
+                .filter(schema ->
+                        idsOf(schema.columns()).containsAll(idsOf(table.schema().columns())))
+                .isPresent();
+    }
+
+    /** Truncates a table and inserts its rows again. */
     public boolean repeat(MirroredTable table) {
-        if (mirror().filter(it -> rows(it, table) <= MANY_ROWS).isEmpty()) {
-            return false;
-        }
         truncate(table);
         return insert(table, table);
     }

@@ -4,13 +4,16 @@ import com.google.common.collect.Sets;
 import io.tidewater.table.schema.SourceView;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.LongPredicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import org.pcollections.TreePMap;
 
 /** Which transaction last told of each relation, schema and enum. A description that could not see that one is stale. */
 public final class Authorship {
@@ -25,7 +28,11 @@ public final class Authorship {
         public static final Stored NONE = new Stored(Map.of(), Map.of());
     }
 
-    private final Map<Long, Author> authors;
+    private TreePMap<Long, Author> authors;
+
+    /** The relations that may be gone. */
+    private Set<Long> unreviewed;
+
     private final Map<Long, SharedChange> changes;
     private final Runnable onNews;
 
@@ -35,21 +42,27 @@ public final class Authorship {
 
     /** @param onNews is told of what must be stored even if no description has changed */
     Authorship(Stored stored, Runnable onNews) {
-        this.authors = new HashMap<>(stored.authors());
+        this.authors = TreePMap.from(stored.authors());
+        this.unreviewed = new HashSet<>(authors.keySet());
         this.changes = new HashMap<>(stored.changes());
         this.onNews = onNews;
     }
 
     /** Forgets the relations that are gone, and the oldest changes. */
     Stored stored(LongPredicate isMirrored) {
-        authors.keySet().removeIf(oid -> !isMirrored.test(oid));
+        authors = authors.minusAll(Sets.filter(unreviewed, oid -> !isMirrored.test(oid)));
+        unreviewed = new HashSet<>();
         changes.keySet()
                 .retainAll(changes.values().stream()
                         .sorted(Comparator.comparingLong(SharedChange::writer).reversed())
                         .limit(CHANGES_KEPT)
                         .map(SharedChange::object)
                         .collect(Collectors.toSet()));
-        return new Stored(new HashMap<>(authors), Map.copyOf(changes));
+        return new Stored(authors, Map.copyOf(changes));
+    }
+
+    void review(long relation) {
+        unreviewed.add(relation);
     }
 
     public void note(long relation, Origin origin) {
@@ -104,7 +117,8 @@ public final class Authorship {
             onNews.run();
         }
         Map<Long, SharedChange> made = Map.copyOf(newChanges);
-        authors.putAll(newAuthors);
+        authors = authors.plusAll(newAuthors);
+        unreviewed.addAll(newAuthors.keySet());
         changes.putAll(made);
         newAuthors.clear();
         newChanges.clear();
@@ -170,7 +184,7 @@ public final class Authorship {
 
     /** Another history uses the same ids for other transactions. */
     void clear() {
-        authors.clear();
+        authors = TreePMap.empty();
         changes.clear();
     }
 }

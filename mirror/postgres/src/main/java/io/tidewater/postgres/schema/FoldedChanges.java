@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 
 /**
@@ -40,15 +41,16 @@ public final class FoldedChanges {
     private boolean hasListing;
     private boolean hasFirstCopyOfAll;
 
-    /** @param changed is told when {@link #storedIn} would give something new */
+    /** @param changed is told when {@link #stored} would give something new */
     FoldedChanges(MirrorWriter mirrorWriter, Runnable changed) {
         this.mirrorWriter = mirrorWriter;
         this.changed = changed;
     }
 
-    Attributes storedIn(Attributes database) {
-        return database.withTopic(
-                STORED_GAPS, Attributes.of(withGap.stream().collect(Collectors.toMap(String::valueOf, _ -> ""))));
+    /** Adds what must be stored now to the database's attributes. */
+    UnaryOperator<Attributes> stored() {
+        Attributes gaps = Attributes.of(withGap.stream().collect(Collectors.toMap(String::valueOf, _ -> "")));
+        return database -> database.withTopic(STORED_GAPS, gaps);
     }
 
     static Attributes without(Attributes stored) {
@@ -128,6 +130,11 @@ public final class FoldedChanges {
     /** From now on, the readers of another table's feed are its own. */
     void takeUsedName(long oid) {
         firstTables.remove(oid);
+    }
+
+    /** No reader from before this commit can go on. */
+    void breakFeed(MirroredTable table) {
+        mark(table, MissedChanges.WHILE_CLOSED);
     }
 
     /** Its copy has ended or been given up, or it is about to be dropped. */

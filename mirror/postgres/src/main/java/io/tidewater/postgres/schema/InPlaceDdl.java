@@ -257,11 +257,9 @@ public final class InPlaceDdl {
                             !catalog.isCopying(table) && (catalog.isHeld(table) || !stored.insert(from, table)))
                     .ifPresent(table -> catalog.copyAgain(table, "a partition with rows was attached"));
         }
-        known(notice)
-                .filter(table -> usurps && table.id() == before.id())
-                .ifPresent(table -> restartFeed(table, notice));
         if (usurps) {
             catalog.folded().takeUsedName(notice.oid());
+            known(notice).filter(table -> table.id() == before.id()).ifPresent(table -> restartFeed(table, notice));
         }
     }
 
@@ -272,14 +270,19 @@ public final class InPlaceDdl {
         }
     }
 
-    /** Whoever reads the feed by the table's new name holds the rows of the table that had it before. */
+    /**
+     * Whoever reads the feed by the table's new name holds the rows of the table that had it before. Where the mirror
+     * cannot give them this table's at once, they are told to read it themselves, and it stays open.
+     */
     private void restartFeed(MirroredTable table, Notice.Described notice) {
         List<Long> leaves = table.source().leaves();
-        if (!catalog.isClosed(table)
-                && !table.isPartial()
-                && notice.emptyLeaves().containsAll(leaves)) {
+        boolean isOpen = !catalog.isClosed(table) && !table.isPartial();
+        if (isOpen && notice.emptyLeaves().containsAll(leaves)) {
             stored.truncate(table);
-        } else if (!isAsFound(table) || !stored.repeat(table)) {
+        } else if (isOpen && !(isAsFound(table) && stored.mayRepeat(table))) {
+            catalog.folded().breakFeed(table);
+            return;
+        } else if (!isOpen || !stored.repeat(table)) {
             catalog.copyAgain(table, "it has taken the name of another table");
         }
         writtenLeaves.addAll(leaves);

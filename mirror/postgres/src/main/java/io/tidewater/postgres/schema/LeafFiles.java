@@ -1,24 +1,35 @@
 package io.tidewater.postgres.schema;
 
+import com.google.common.collect.Sets;
 import java.util.Collection;
-import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import org.pcollections.TreePMap;
 
 /** By table or partition, the file in which PostgreSQL had the rows that the mirror has. No statement brings one back. */
 public final class LeafFiles {
-    private final Map<Long, Long> files;
+    private TreePMap<Long, Long> files;
+
+    /** Those that may be no leaves of the mirror's. */
+    private Set<Long> unreviewed;
 
     LeafFiles(Map<Long, Long> stored) {
-        files = new HashMap<>(stored);
+        files = TreePMap.from(stored);
+        unreviewed = new HashSet<>(stored.keySet());
+    }
+
+    void review(Collection<Long> leaves) {
+        unreviewed.addAll(leaves);
     }
 
     Map<Long, Long> stored(Set<Long> leaves) {
-        files.keySet().retainAll(leaves);
-        return new HashMap<>(files);
+        files = files.minusAll(Sets.difference(unreviewed, leaves));
+        unreviewed = new HashSet<>();
+        return files;
     }
 
     public long of(long leaf) {
@@ -48,10 +59,13 @@ public final class LeafFiles {
     }
 
     public void explain(Notice.Rewriting notice) {
-        files.remove(notice.oid(), notice.file());
+        if (has(notice.oid(), notice.file())) {
+            files = files.minus(notice.oid());
+        }
     }
 
     void note(Map<Long, Long> now) {
-        files.putAll(now);
+        files = files.plusAll(now);
+        review(now.keySet());
     }
 }

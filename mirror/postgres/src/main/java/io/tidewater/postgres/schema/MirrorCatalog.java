@@ -1,6 +1,7 @@
 package io.tidewater.postgres.schema;
 
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
+import com.google.common.base.Suppliers;
 import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Multimap;
@@ -12,6 +13,7 @@ import io.tidewater.base.Json;
 import io.tidewater.capture.table.Phase;
 import io.tidewater.capture.table.TableStates;
 import io.tidewater.postgres.rows.MirrorWriter;
+import io.tidewater.postgres.rows.RowIndex;
 import io.tidewater.postgres.rows.UnfitValueException;
 import io.tidewater.table.access.Grants;
 import io.tidewater.table.schema.AttributeChange;
@@ -35,9 +37,12 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.pcollections.TreePMap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -110,8 +115,21 @@ public final class MirrorCatalog {
         }
 
         public Stored withTables(List<MirroredTable> others) {
+            return with(others, database);
+        }
+
+        private Stored with(List<MirroredTable> others, Attributes attributes) {
             return new Stored(
-                    nextId, others, database, pending, absentees, formerNames, unproven, files, sightings, authorship);
+                    nextId,
+                    others,
+                    attributes,
+                    pending,
+                    absentees,
+                    formerNames,
+                    unproven,
+                    files,
+                    sightings,
+                    authorship);
         }
 
         public boolean isPending(MirroredTable table) {
@@ -119,10 +137,21 @@ public final class MirrorCatalog {
         }
     }
 
+    /**
+     * The catalog at one moment. Any thread may read it.
+     *
+     * @param definitions how often a table had been defined or redefined by then
+     */
+    public record Frozen(int tables, long definitions, Supplier<Stored> stored) {
+        public static Frozen of(Stored catalog) {
+            return new Frozen(catalog.tables().size(), 0, () -> catalog);
+        }
+    }
+
     private final MirrorWriter mirrorWriter;
     private final Absentees absentees;
     private final Map<Long, MirroredTable> byOid = new HashMap<>();
-    private final Map<Integer, MirroredTable> byId = new HashMap<>();
+    private TreePMap<Integer, MirroredTable> byId = TreePMap.empty();
 
     /** By leaf, the oids of the tables that list it. While a partition moves, its old and its new table both do. */
     private final Multimap<Long, Long> byLeaf = LinkedHashMultimap.create();
@@ -158,6 +187,7 @@ public final class MirrorCatalog {
 
     private Sightings sightings;
     private long revision;
+    private long definitions;
 
     public MirrorCatalog(Environment environment, Stored stored, MirrorWriter mirrorWriter) {
         this.states = new TableStates(environment);
@@ -182,11 +212,12 @@ public final class MirrorCatalog {
         stored.unproven().orElseGet(byId::keySet).forEach(id -> unproven.put(id, revision));
     }
 
-    public Stored stored() {
-        return new Stored(
+    /** It costs little however many tables there are, since each commit with DDL takes one and few are ever read. */
+    public Frozen freeze() {
+        var rest = new Stored(
                 nextId,
-                List.copyOf(byOid.values()),
-                folded.storedIn(database),
+                List.of(),
+                database,
                 Optional.of(
                         states.unfinished().stream().filter(states::isClosed).collect(Collectors.toSet())),
                 absentees.stored(),
@@ -196,6 +227,12 @@ public final class MirrorCatalog {
                 sightings,
                 authorship.stored(oid -> byOid.containsKey(oid)
                         || database.get(SourceView.attributeName(oid)).isPresent()));
+        Collection<MirroredTable> tables = byId.values();
+        UnaryOperator<Attributes> withGaps = folded.stored();
+        return new Frozen(
+                byId.size(),
+                definitions,
+                Suppliers.memoize(() -> rest.with(List.copyOf(tables), withGaps.apply(rest.database()))));
     }
 
     public Attributes database() {
@@ -236,7 +273,7 @@ public final class MirrorCatalog {
         files.note(now);
     }
 
-    /** Rises whenever {@link #stored} changes. */
+    /** Rises whenever {@link #freeze} would give something new. */
     public long revision() {
         return revision;
     }
@@ -479,7 +516,11 @@ public final class MirrorCatalog {
         }
         var circumstances =
                 new SchemaPlanner.Circumstances(isClosed(known), mirrorWriter.indexesRows(known), moved, recomputed);
-        switch (SchemaPlanner.plan(known, notice, circumstances, SourceZones.of(database))) {
+        SchemaPlan planned = SchemaPlanner.plan(known, notice, circumstances, SourceZones.of(database));
+        if (planned instanceof SchemaPlan.Keep keep && !mirrorWriter.reindex(known, keep.table())) {
+            planned = new SchemaPlan.Replace(RowIndex.WHY_COPIED);
+        }
+        switch (planned) {
             case SchemaPlan.Replace(String cause) -> {
                 var earlier = new Successions.Earlier(
                         known,
@@ -548,6 +589,7 @@ public final class MirrorCatalog {
     public boolean learn(Notice.View logged) {
         Optional<SourceView> known = SourceView.find(database, logged.oid());
         Notice.View notice = authorship.amend(logged, known);
+        authorship.review(notice.oid());
         if (known.isPresent() || !notice.keepsDefinition() || notice.onlyRestricts()) {
             Optional<SourceView> now = notice.heading()
                     .map(heading -> new SourceView(
@@ -776,7 +818,8 @@ public final class MirrorCatalog {
 
     private void put(MirroredTable table) {
         revision++;
-        byId.put(table.id(), table);
+        byId = byId.plus(table.id(), table);
+        definitions++;
         byOid.put(table.source().oid(), table);
         table.source()
                 .partitions()
@@ -793,6 +836,8 @@ public final class MirrorCatalog {
         table.source()
                 .partitions()
                 .forEach(it -> byPartition.remove(it.oid(), table.source().oid()));
-        byId.remove(table.id());
+        byId = byId.minus(table.id());
+        files.review(table.source().leaves());
+        authorship.review(table.source().oid());
     }
 }

@@ -4,6 +4,7 @@ import com.google.common.collect.Sets;
 import io.tidewater.pgsql.codec.ZoneDatabase;
 import io.tidewater.pgsql.type.DataType;
 import io.tidewater.pgsql.type.PgType;
+import io.tidewater.postgres.rows.RowIndex;
 import io.tidewater.postgres.rows.UnfitValueException;
 import io.tidewater.postgres.rows.ValueDecoder;
 import io.tidewater.table.schema.Column;
@@ -82,11 +83,11 @@ final class SchemaPlanner {
             if (!kept.lacking().isEmpty() && !(sameShape && kept.lastRewritten() == 0)) {
                 return new SchemaPlan.Replace("its columns changed before an attached partition was copied");
             }
-            if ((circumstances.closed() || circumstances.indexed()) && (!sameShape || kept.isPartial())) {
-                return new SchemaPlan.Replace(
-                        circumstances.closed()
-                                ? "DDL changed it before its rows had arrived"
-                                : "DDL changed it, and its rows are indexed by their content");
+            if (circumstances.closed() && (!sameShape || kept.isPartial())) {
+                return new SchemaPlan.Replace("DDL changed it before its rows had arrived");
+            }
+            if (circumstances.indexed() && kept.isPartial()) {
+                return new SchemaPlan.Replace(RowIndex.WHY_COPIED);
             }
         }
         boolean isEmpty = !circumstances.closed() && notice.emptyLeaves().containsAll(now.leaves());

@@ -52,7 +52,7 @@ BEGIN
     'namespace', typnamespace::regnamespace::text, 'name', CASE WHEN xmin = ANY (own) THEN quote_ident(typname) END))
   FROM pg_event_trigger_ddl_commands(), LATERAL (
     SELECT *, xmin FROM pg_type WHERE classid = 'pg_type'::regclass AND oid = objid AND xmin = ANY (own)
-    UNION ALL SELECT *, xmin FROM pg_type WHERE classid = 'pg_namespace'::regclass AND typnamespace = objid) t
+    UNION ALL SELECT *, xmin FROM pg_type WHERE classid = 'pg_namespace'::regclass AND oid = ANY (@mirror@.types_in(objid))) t
   WHERE typtype = 'e';
   PERFORM @mirror@.emit_change(objid, jsonb_build_object('kind', 'labels',
     'labels', json_object_agg(id, label), 'list', string_agg(quote_literal(label), ',' ORDER BY place),

@@ -18,11 +18,36 @@ CREATE OR REPLACE FUNCTION @mirror@.own_transactions () RETURNS xid[] LANGUAGE p
 BEGIN RETURN ARRAY(SELECT transactionid FROM pg_locks WHERE locktype = 'transactionid' AND pid = pg_backend_pid() AND mode = 'ExclusiveLock');
 END $$;
 
-CREATE OR REPLACE FUNCTION @mirror@.former_parents () RETURNS oid[] LANGUAGE plpgsql STABLE
-SET
-  enable_seqscan = on AS $$
-BEGIN RETURN ARRAY(SELECT oid FROM pg_class WHERE CASE WHEN relhassubclass AND relkind = 'r'
-  THEN NOT @mirror@.is_published(oid) AND @mirror@.obstacle(oid) IS NULL END);
+-- A command that takes a child from its parent has locked that.
+CREATE OR REPLACE FUNCTION @mirror@.former_parents () RETURNS oid[] LANGUAGE plpgsql STABLE AS $$
+BEGIN RETURN ARRAY(SELECT oid FROM pg_class WHERE oid = ANY (ARRAY(SELECT relation FROM pg_locks WHERE locktype = 'relation' AND pid = pg_backend_pid()))
+  AND CASE WHEN relhassubclass AND relkind = 'r' THEN NOT @mirror@.is_published(oid) AND @mirror@.obstacle(oid) IS NULL END);
+END $$;
+
+-- The tables that an ALTER TABLE of partitioned ones may have attached or detached. It does not name them, but it has locked them.
+-- The partitions that stay where they were need no notice of their own, since their table's tells of them.
+CREATE OR REPLACE FUNCTION @mirror@.moved_partitions (named oid[]) RETURNS oid[] LANGUAGE plpgsql AS $$
+DECLARE own xid[] := @mirror@.own_transactions();
+BEGIN RETURN ARRAY(
+  WITH RECURSIVE staying(id) AS (
+    SELECT unnest(named) UNION SELECT inhrelid FROM staying JOIN pg_inherits i ON inhparent = id WHERE i.xmax = '0' AND i.xmin <> ALL (own))
+  SELECT relation FROM pg_locks WHERE locktype = 'relation' AND pid = pg_backend_pid() AND mode = 'AccessExclusiveLock' EXCEPT TABLE staying);
+END $$;
+
+-- A GRANT or REVOKE names no table. Privileges on a column are in a row that this transaction has just written.
+CREATE OR REPLACE FUNCTION @mirror@.touched_by_grant (tag text, statement text) RETURNS oid[] LANGUAGE plpgsql AS $$
+DECLARE
+  among oid[] := @mirror@.relations_named_in(statement, tag);
+  restamped oid[] := @mirror@.restamped_among(among);
+BEGIN
+  IF tag = 'GRANT' AND strpos(statement, '(') = 0 THEN
+    RETURN restamped;
+  ELSIF among IS NULL THEN
+    RETURN restamped || ARRAY(SELECT DISTINCT attrelid FROM pg_attribute WHERE (attacl IS NOT NULL OR tag = 'REVOKE')
+      AND xmin = ANY (ARRAY(SELECT unnest(@mirror@.own_transactions()))));
+  END IF;
+  RETURN restamped || ARRAY(SELECT DISTINCT attrelid FROM pg_attribute WHERE attrelid = ANY (among) AND (attacl IS NOT NULL OR tag = 'REVOKE')
+    AND xmin = ANY (ARRAY(SELECT unnest(@mirror@.own_transactions()))));
 END $$;
 
 -- The relations whose description may have been changed by the command that is ending.
@@ -42,11 +67,7 @@ BEGIN
     IF command.classid = 'pg_trigger'::regclass THEN
       named := named || ARRAY(SELECT tgrelid FROM pg_trigger WHERE oid = command.objid AND tgfoid = '@mirror@.guard'::regproc);
     ELSIF tag IN ('GRANT', 'REVOKE') AND command.object_type = 'TABLE' THEN
-      named := @mirror@.restamped_materialized();
-      IF tag = 'GRANT' AND strpos(statement, '(') = 0 THEN EXIT; END IF;
-      -- The command names no table. Privileges on a column are in a row that this transaction has just written.
-      RETURN named || ARRAY(SELECT DISTINCT attrelid FROM pg_attribute WHERE (attacl IS NOT NULL OR tag = 'REVOKE') AND xmin = ANY (ARRAY(
-        SELECT unnest(@mirror@.own_transactions()))));
+      RETURN @mirror@.touched_by_grant(tag, statement);
     ELSIF tag IN ('COMMENT', 'SECURITY LABEL', 'REFRESH MATERIALIZED VIEW') OR command.objid = to_regclass('@mirror@.secret') THEN
       CONTINUE;
     ELSIF command.classid = 'pg_class'::regclass AND command.object_type ~ 'table|^composite|^materialized' THEN
@@ -58,10 +79,10 @@ BEGIN
     ELSIF command.classid = 'pg_type'::regclass AND tag = 'ALTER TYPE' THEN
       types := types || command.objid;
     ELSIF command.classid = 'pg_namespace'::regclass AND tag = 'ALTER SCHEMA' THEN
-      named := named || ARRAY(SELECT oid FROM pg_class WHERE relnamespace = command.objid);
+      named := named || @mirror@.relations_in(command.objid);
       named := named || @mirror@.generated_by(ARRAY(SELECT objid FROM pg_depend
         WHERE (refclassid, refobjid, classid) = (command.classid, command.objid, 'pg_proc'::regclass)));
-      types := types || ARRAY(SELECT oid FROM pg_type WHERE typnamespace = command.objid AND (typtype = 'e' OR typname = 'citext'));
+      types := types || ARRAY(SELECT oid FROM pg_type WHERE oid = ANY (@mirror@.types_in(command.objid)) AND (typtype = 'e' OR typname = 'citext'));
     ELSIF command.classid = 'pg_extension'::regclass AND tag = 'ALTER EXTENSION' THEN
       -- How citext compares depends on whether its schema is on the search path.
       types := types || ARRAY(SELECT t.oid FROM pg_extension e JOIN pg_type t ON typname = extname AND typnamespace = extnamespace
@@ -76,11 +97,9 @@ BEGIN
     types := types || ARRAY(SELECT reltype FROM pg_class WHERE oid = ANY (named));
   END IF;
   IF tag = 'ALTER TABLE' AND EXISTS (SELECT FROM pg_class WHERE oid = ANY (named) AND relkind = 'p') THEN
-    -- The command does not name the partition that it attached or detached, but it has locked it.
-    named := named || ARRAY(SELECT relation FROM pg_locks
-      WHERE locktype = 'relation' AND pid = pg_backend_pid() AND mode = 'AccessExclusiveLock');
+    named := named || @mirror@.moved_partitions(named);
   END IF;
-  -- Nor does it name the parent that gained its first child or lost its last. If that was dropped, capture finds out.
+  -- The command does not name the parent that gained its first child or lost its last. If that was dropped, capture finds out.
   named := named || ARRAY(SELECT inhparent FROM pg_inherits JOIN pg_class ON oid = inhparent
     WHERE inhrelid = ANY (named) AND CASE WHEN relkind = 'r' THEN @mirror@.is_published(oid) END);
   IF tag ~ '^ALTER' AND statement ~* 'inherit' THEN
@@ -100,6 +119,8 @@ BEGIN
     IF dropped.object_type IN ('table', 'materialized view') THEN
       PERFORM @mirror@.emit(json_build_object('kind', 'dropped', 'oid', dropped.objid::bigint, 'writer', pg_current_xact_id()::text::bigint));
     ELSIF dropped.object_type IN ('table column', 'composite type column') THEN
+      -- A partition loses a column only with its table, which the end of an ALTER TABLE tells of. Exclusions need the column's name before that.
+      CONTINUE WHEN pg_partition_root(dropped.objid) <> dropped.objid OR tag = 'ALTER TABLE' AND dropped.original AND NOT @mirror@.excludes_anything();
       named := named || dropped.objid || @mirror@.users_of(ARRAY(SELECT reltype FROM pg_class WHERE oid = dropped.objid));
     ELSIF dropped.object_type = 'index' THEN
       lost_index := tag <> 'ALTER TABLE' AND tag <> 'DROP TABLE';
@@ -116,26 +137,41 @@ BEGIN
   RETURN named;
 END $$;
 
--- A relation that is not mirrored hides a like-named table further along a search path, from the commit that made them namesakes.
-CREATE OR REPLACE FUNCTION @mirror@.announce_namesakes () RETURNS void LANGUAGE plpgsql AS $$
-DECLARE name name;
+CREATE OR REPLACE FUNCTION @mirror@.hides_namesakes (relation oid, kind "char") RETURNS boolean LANGUAGE plpgsql STABLE AS $$
 BEGIN
-  FOR name IN SELECT DISTINCT relname FROM pg_event_trigger_ddl_commands() JOIN pg_class c ON c.oid = objid
-    WHERE classid = 'pg_class'::regclass AND relpersistence <> 't' AND EXISTS (SELECT FROM pg_class other
-      WHERE other.relname = c.relname AND other.oid <> c.oid AND (other.relkind IN ('r', 'p', 'm', 'v') OR c.relkind IN ('r', 'p', 'm', 'v')))
+  IF kind = 'v' THEN RETURN NOT @mirror@.mirrors_view(relation); END IF;
+  IF kind NOT IN ('r', 'p', 'm') THEN RETURN true; END IF;
+  RETURN NOT @mirror@.is_published(relation) AND @mirror@.obstacle(relation) IS NOT NULL;
+END $$;
+
+-- A relation that is not mirrored hides a like-named table further along a search path, from the commit that made them namesakes.
+-- Where many tables have the name already, as with a schema for each tenant, the others that hide them have been told of.
+CREATE OR REPLACE FUNCTION @mirror@.announce_namesakes () RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+  many CONSTANT int := 8;
+  own record;
+  tables int;
+  namesakes oid[];
+BEGIN
+  FOR own IN SELECT oid, relname, relkind FROM pg_class WHERE relpersistence <> 't'
+    AND oid = ANY (ARRAY(SELECT objid FROM pg_event_trigger_ddl_commands() WHERE classid = 'pg_class'::regclass))
   LOOP
+    -- Only a table or view has a type of its name, and an index may have thousands of namesakes.
+    SELECT count(*) INTO tables FROM (SELECT FROM pg_type WHERE typname = own.relname AND typrelid <> own.oid
+      AND (SELECT bool_or(relkind IN ('r', 'p', 'm', 'v') AND relpersistence <> 't') FROM pg_class WHERE oid = typrelid) LIMIT many) others;
+    namesakes := CASE WHEN tables < many AND own.relkind IN ('r', 'p', 'm', 'v') THEN ARRAY(SELECT oid FROM pg_class WHERE relname = own.relname) END;
+    CONTINUE WHEN tables = 0 AND cardinality(namesakes) > 1 IS NOT TRUE;
     IF @mirror@.message_prefix() IS NULL THEN RETURN; END IF;
-    PERFORM @mirror@.emit(json_build_object('kind', 'hiding', 'writer', pg_current_xact_id()::text::bigint, 'namespace', nspname, 'name', relname))
-    FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
-    WHERE relname = name AND relpersistence <> 't'
-      AND CASE WHEN relkind = 'v' THEN NOT @mirror@.mirrors_view(c.oid)
-        WHEN NOT @mirror@.is_published(c.oid) THEN @mirror@.obstacle(c.oid) IS NOT NULL END;
+    PERFORM @mirror@.emit(json_build_object('kind', 'hiding', 'writer', pg_current_xact_id()::text::bigint,
+      'namespace', (SELECT nspname FROM pg_namespace WHERE oid = relnamespace ORDER BY xmax = '0' DESC LIMIT 1), 'name', relname))
+    FROM pg_class c WHERE oid = ANY (namesakes || own.oid) AND CASE WHEN relpersistence <> 't' THEN @mirror@.hides_namesakes(oid, relkind) END;
   END LOOP;
 END $$;
 
 CREATE OR REPLACE FUNCTION @mirror@.has_name_of_domain (type oid) RETURNS boolean LANGUAGE plpgsql STABLE AS $$
 BEGIN
-  RETURN EXISTS (SELECT FROM pg_type WHERE typtype = 'd' AND oid >= 16384 AND typname IN (SELECT typname FROM pg_type WHERE oid = type));
+  RETURN EXISTS (SELECT FROM pg_type WHERE typname = ANY (ARRAY(SELECT typname FROM pg_type WHERE oid = type))
+    AND CASE WHEN typtype = 'd' THEN oid >= 16384 END);
 END $$;
 
 -- Capture polls the domains. From a commit that changes one, or gives another type its name, casts to it fail until that has been read.
@@ -154,7 +190,8 @@ BEGIN
       UNION SELECT type FROM pg_event_trigger_ddl_commands() c, LATERAL (
         SELECT c.objid WHERE c.classid = 'pg_type'::regclass
         UNION ALL SELECT reltype FROM pg_class WHERE c.classid = 'pg_class'::regclass AND oid = c.objid) named(type)
-      WHERE schema_name IS DISTINCT FROM 'pg_temp' AND @mirror@.has_name_of_domain(type));
+      WHERE schema_name IS DISTINCT FROM 'pg_temp'
+        AND CASE WHEN command_tag <> 'ALTER TABLE' OR statement ~* 'rename|schema|SQL function|extension' THEN @mirror@.has_name_of_domain(type) END);
   END IF;
   IF types = '{}' OR @mirror@.message_prefix() IS NULL THEN RETURN; END IF;
   PERFORM @mirror@.emit(json_build_object('kind', 'domains', 'writer', pg_current_xact_id()::text::bigint, 'changed', types::text[] || ARRAY(
@@ -199,6 +236,14 @@ BEGIN
   END LOOP;
 END $$;
 
+-- Whether a command has only made, altered or dropped temporary relations. A temporary type may be that of a lasting table's column.
+CREATE OR REPLACE FUNCTION @mirror@.is_all_temporary (event text, tag text) RETURNS boolean LANGUAGE plpgsql AS $$
+BEGIN
+  IF tag !~ '^((CREATE|ALTER|DROP) (TABLE|INDEX|VIEW|SEQUENCE)|CREATE TABLE AS|SELECT INTO)$' THEN RETURN false; END IF;
+  IF event = 'sql_drop' THEN RETURN NOT EXISTS (SELECT FROM pg_event_trigger_dropped_objects() WHERE NOT is_temporary); END IF;
+  RETURN NOT EXISTS (SELECT FROM pg_event_trigger_ddl_commands() WHERE schema_name IS DISTINCT FROM 'pg_temp');
+END $$;
+
 -- Plans are kept for the session, while catalogs grow and their statistics lag. Lookups by index suit every size.
 CREATE OR REPLACE FUNCTION @mirror@.after_ddl (event text, tag text, statement text) RETURNS void LANGUAGE plpgsql
 SET
@@ -240,6 +285,9 @@ BEGIN
   END IF;
   IF event = 'ddl_command_end' AND tag = 'ALTER TABLE' AND statement ~* 'unlogged|expression' THEN PERFORM @mirror@.check_stood_aside(); END IF;
   IF event = 'ddl_command_end' AND current_setting('@mirror@.saved_notes', true) = 'on' THEN PERFORM @mirror@.restore_notes(); END IF;
+  IF @mirror@.is_all_temporary(event, tag) THEN RETURN; END IF;
+  -- Capture then reads what it polls. See CatalogChanges.
+  INSERT INTO @mirror@.findings SELECT pg_current_xact_id(), pg_current_wal_insert_lsn(), 0, 'null' WHERE @mirror@.message_prefix() IS NOT NULL;
   IF event = 'ddl_command_end' AND tag = 'REFRESH MATERIALIZED VIEW' THEN PERFORM @mirror@.announce_refresh(); END IF;
   IF event = 'ddl_command_end' AND tag ~ '^(CREATE|ALTER|SELECT|IMPORT)' THEN PERFORM @mirror@.announce_namesakes(); END IF;
   IF event = 'ddl_command_end' AND tag IN ('ALTER SCHEMA', 'ALTER TYPE', 'CREATE TYPE') THEN PERFORM @mirror@.announce_shared(); END IF;
@@ -284,7 +332,17 @@ END $$;
 CREATE OR REPLACE FUNCTION @mirror@.on_commit () RETURNS trigger LANGUAGE plpgsql SECURITY DEFINER
 SET
   search_path = pg_catalog,
-  pg_temp AS $$
+  pg_temp
+SET
+  plan_cache_mode = force_generic_plan
+SET
+  enable_seqscan = off
+SET
+  enable_hashjoin = off
+SET
+  enable_mergejoin = off
+SET
+  jit = off AS $$
 DECLARE hook @mirror@.at_commit := jsonb_populate_record(NULL::@mirror@.at_commit, to_jsonb(NEW));
 BEGIN
   -- It has turned read-only since, and can write no receipt. Its row stays, for left_at_commit.
@@ -344,12 +402,15 @@ BEGIN
   GET DIAGNOSTICS stack = PG_CONTEXT;
   nested := pg_catalog.strpos(stack, pg_catalog.chr(10)) OPERATOR(pg_catalog.>) 0;
   statement := CASE WHEN nested THEN stack ELSE pg_catalog.current_query() END;
+  IF TG_TAG OPERATOR(pg_catalog.~) '^(GRANT|REVOKE|COMMENT|(CREATE|DROP) TRIGGER)$' THEN
+    statement := pg_catalog.concat(statement, ' ', pg_catalog.current_setting('search_path'));
+  END IF;
   IF starting THEN
     PERFORM @mirror@.before_ddl(TG_TAG, statement, nested, pg_catalog.current_schemas(true), pg_catalog.current_setting('search_path'));
     RETURN;
   END IF;
   IF TG_EVENT OPERATOR(pg_catalog.=) 'ddl_command_end' AND TG_TAG OPERATOR(pg_catalog.~) '^(GRANT|REVOKE|ALTER TABLE|(ALTER|REFRESH) MATERIALIZED VIEW)$' THEN
-    PERFORM @mirror@.announce_restamps(@mirror@.replaced_stamps());
+    PERFORM @mirror@.announce_restamps(@mirror@.stamps_replaced_by(TG_TAG, statement));
   END IF;
   PERFORM pg_catalog.set_config('@mirror@.named', '', true);
   PERFORM @mirror@.after_ddl(TG_EVENT, TG_TAG, statement);

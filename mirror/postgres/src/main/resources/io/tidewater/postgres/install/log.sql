@@ -32,49 +32,53 @@ CREATE OR REPLACE FUNCTION @mirror@.row_stamp (writer xid, address tid) RETURNS 
 $$;
 
 -- The stream of an open transaction does not say which subtransaction wrote a message, so the prefix ends in its id.
--- The first message makes sure that it has one, and of the ids that a session has locked it is the newest.
+-- A row tells that id. pg_locks would too, at a cost that grows with the locks of all sessions.
 CREATE OR REPLACE FUNCTION @mirror@.emit (message json) RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
+  -- Each look into plain JSON would parse all of it again.
+  fields jsonb := message;
   content bytea;
   subtransaction text;
+  mark tid;
   named bigint;
 BEGIN
-  IF message->>'kind' = 'view' AND NOT @mirror@.is_convertible(message::text) THEN
+  IF fields ->> 'kind' = 'view' AND NOT @mirror@.is_convertible(message::text) THEN
     -- Without a heading it is no mirrored view.
-    message := json_build_object('kind', 'view', 'oid', message -> 'oid', 'keeps_definition', false);
-  ELSIF message->>'kind' IN ('described', 'recomputed') AND current_setting('@mirror@.announcing', true) IS DISTINCT FROM 'on'
+    message := json_build_object('kind', 'view', 'oid', fields -> 'oid', 'keeps_definition', false);
+    fields := message;
+  ELSIF fields ->> 'kind' IN ('described', 'recomputed') AND current_setting('@mirror@.announcing', true) IS DISTINCT FROM 'on'
     AND NOT @mirror@.is_convertible(message::text)
   THEN
     -- The application's DDL must not fail for that. This closes the table, and capture refuses it when it fails too.
-    PERFORM @mirror@.emit(json_build_object('kind', 'rewritten', 'oid', message -> 'oid'));
-    message := json_build_object('kind', 'doubted', 'oid', message -> 'oid');
+    PERFORM @mirror@.emit(json_build_object('kind', 'rewritten', 'oid', fields -> 'oid'));
+    message := json_build_object('kind', 'doubted', 'oid', fields -> 'oid');
+    fields := message;
   END IF;
   content := convert_to(message::text, 'UTF8');
-  IF message->>'kind' = 'tick' THEN
+  IF fields ->> 'kind' = 'tick' THEN
     PERFORM pg_logical_emit_message(true, @mirror@.message_prefix(), content);
     RETURN;
   END IF;
-  PERFORM pg_logical_emit_message(true, '', '');
-  SELECT transactionid INTO subtransaction FROM pg_locks
-  WHERE locktype = 'transactionid' AND pid = pg_backend_pid() AND mode = 'ExclusiveLock' ORDER BY age(transactionid) LIMIT 1;
+  INSERT INTO @mirror@.scratch DEFAULT VALUES RETURNING xmin, ctid INTO subtransaction, mark;
+  DELETE FROM @mirror@.scratch WHERE ctid = mark;
   -- A copy of the database has no prefix, and so no message is written.
   INSERT INTO @mirror@.receipts (writer, place, relation, subtransaction, files, written) SELECT pg_current_xact_id(), place,
     CASE WHEN current_setting('@mirror@.announcing', true) = 'on'
         -- Unless it tells that a table leaves the publication.
-        AND NOT (message ->> 'kind' = 'described' AND message -> 'table' IS NULL) THEN NULL
-      WHEN (message -> 'spellings')::jsonb <> '{}' THEN 0 WHEN message ->> 'kind' = 'functions' THEN 4
-      ELSE (message ->> 'oid')::bigint END, subtransaction::xid,
-    ARRAY(SELECT value::bigint FROM json_each_text(message -> 'files') UNION ALL SELECT value::bigint FROM json_each_text(message #> '{table,ties,toasts}')
-      UNION ALL SELECT unnest(ARRAY[(message ->> 'file')::bigint, reltoastrelid::bigint]) FROM pg_class
-      WHERE message ->> 'kind' = 'rewriting' AND oid = (message ->> 'oid')::oid),
+        AND NOT (fields ->> 'kind' = 'described' AND fields -> 'table' IS NULL) THEN NULL
+      WHEN fields -> 'spellings' <> '{}' THEN 0 WHEN fields ->> 'kind' = 'functions' THEN 4
+      ELSE (fields ->> 'oid')::bigint END, subtransaction::xid,
+    ARRAY(SELECT value::bigint FROM jsonb_each_text(fields -> 'files') UNION ALL SELECT value::bigint FROM jsonb_each_text(fields #> '{table,ties,toasts}')
+      UNION ALL SELECT unnest(ARRAY[(fields ->> 'file')::bigint, reltoastrelid::bigint]) FROM pg_class
+      WHERE fields ->> 'kind' = 'rewriting' AND oid = (fields ->> 'oid')::oid),
     -- Column 0 stands for how the table is stored, and a negative number for the stamp that a materialized view had.
     -- A view has the stamp of the query that the notice tells of.
-    ARRAY(SELECT json_object_keys(message -> 'spellings')::bigint UNION ALL SELECT 0 WHERE message ->> 'kind' = 'rewriting'
-      UNION ALL SELECT -(message ->> 'found')::bigint WHERE message ->> 'found' <> '0'
+    ARRAY(SELECT jsonb_object_keys(fields -> 'spellings')::bigint UNION ALL SELECT 0 WHERE fields ->> 'kind' = 'rewriting'
+      UNION ALL SELECT -(fields ->> 'found')::bigint WHERE fields ->> 'found' <> '0'
       UNION ALL SELECT @mirror@.row_stamp(xmin, ctid) FROM pg_rewrite
-      WHERE message ->> 'keeps_definition' = 'false' AND ev_class = (message ->> 'oid')::oid AND rulename = '_RETURN'
+      WHERE fields ->> 'keeps_definition' = 'false' AND ev_class = (fields ->> 'oid')::oid AND rulename = '_RETURN'
       UNION ALL SELECT attnum FROM pg_attribute
-      WHERE attrelid = (message ->> 'oid')::oid AND attnum > 0 AND xmin IN (xid(pg_current_xact_id()), subtransaction::xid))
+      WHERE attrelid = (fields ->> 'oid')::oid AND attnum > 0 AND xmin IN (xid(pg_current_xact_id()), subtransaction::xid))
   FROM pg_logical_emit_message(true, @mirror@.message_prefix() || subtransaction, content) place WHERE place IS NOT NULL
   RETURNING relation INTO named;
   IF named >= 16384 THEN

@@ -43,26 +43,34 @@ BEGIN
   END LOOP;
 END $$;
 
--- Those whose rows in pg_class this transaction has written. Far fewer relations have a rule than such a row.
-CREATE OR REPLACE FUNCTION @mirror@.restamped_materialized () RETURNS oid[] LANGUAGE plpgsql STABLE AS $$
-BEGIN RETURN ARRAY(SELECT ev_class FROM pg_rewrite WHERE ev_class >= 16384 AND (SELECT bool_or(CASE WHEN relkind = 'm'
-  THEN c.xmin = ANY (ARRAY(SELECT unnest(@mirror@.own_transactions()))) END)
-  FROM pg_class c WHERE c.oid = ev_class AND relnamespace <> '@mirror@'::regnamespace));
+-- These relations, or for null all that have a rule, as views do.
+CREATE OR REPLACE FUNCTION @mirror@.or_all_views (relations oid[]) RETURNS oid[] LANGUAGE plpgsql STABLE AS $$
+BEGIN
+  IF relations IS NOT NULL THEN RETURN relations; END IF;
+  RETURN ARRAY(SELECT ev_class FROM pg_rewrite WHERE ev_class >= 16384);
 END $$;
 
--- The rows of materialized views in pg_class that the caller's snapshot has, and that someone may have replaced since.
-CREATE OR REPLACE FUNCTION @mirror@.replaced_stamps () RETURNS jsonb LANGUAGE plpgsql STABLE
+-- The materialized views whose rows in pg_class this transaction has written.
+CREATE OR REPLACE FUNCTION @mirror@.restamped_among (relations oid[]) RETURNS oid[] LANGUAGE plpgsql STABLE AS $$
+BEGIN RETURN ARRAY(SELECT DISTINCT oid FROM pg_class WHERE oid = ANY (@mirror@.or_all_views(relations))
+  AND CASE WHEN relkind = 'm' AND relnamespace <> '@mirror@'::regnamespace THEN xmin = ANY (ARRAY(SELECT unnest(@mirror@.own_transactions()))) END);
+END $$;
+
+-- The rows of the ending command's materialized views in pg_class that the caller's snapshot has, and that someone may have replaced since.
+CREATE OR REPLACE FUNCTION @mirror@.stamps_replaced_by (tag text, statement text) RETURNS jsonb LANGUAGE plpgsql STABLE
 SET
   search_path = pg_catalog,
   pg_temp
 SET
+  plan_cache_mode = force_generic_plan
+SET
   enable_seqscan = off
 SET
   jit = off AS $$
-BEGIN RETURN (SELECT jsonb_agg(found_row) FROM pg_rewrite, LATERAL (
-  SELECT c.oid AS id, @mirror@.row_stamp(c.xmin, c.ctid) AS stamp, c.xmax AS replacer
-  FROM pg_class c WHERE c.oid = ev_class AND relkind = 'm' AND c.xmax <> '0' OFFSET 0) found_row
-  WHERE ev_class >= 16384);
+DECLARE among oid[] := @mirror@.or_all_views(CASE WHEN tag IN ('GRANT', 'REVOKE') THEN @mirror@.relations_named_in(statement, tag)
+  ELSE ARRAY(SELECT objid FROM pg_event_trigger_ddl_commands() WHERE classid = 'pg_class'::regclass) END);
+BEGIN RETURN (SELECT jsonb_agg(jsonb_build_object('id', oid, 'stamp', @mirror@.row_stamp(xmin, ctid), 'replacer', xmax))
+  FROM pg_class WHERE oid = ANY (among) AND relkind = 'm' AND xmax <> '0');
 END $$;
 
 -- A grant or other DDL covers the trace of a refresh that fired no event trigger, so each statement says which stamp
@@ -75,7 +83,7 @@ SET
   enable_seqscan = off
 SET
   jit = off AS $$
-DECLARE restamped oid[] := @mirror@.restamped_materialized();
+DECLARE restamped oid[] := @mirror@.restamped_among(ARRAY(SELECT id FROM jsonb_to_recordset(replaced) found_row(id oid)));
   own xid[] := @mirror@.own_transactions();
 BEGIN
   IF @mirror@.is_own_ddl() OR @mirror@.message_prefix() IS NULL THEN RETURN; END IF;

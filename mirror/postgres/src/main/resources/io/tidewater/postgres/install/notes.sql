@@ -135,9 +135,10 @@ END $$;
 
 -- Comes before a statement that may drop or replace a guard or its comment.
 CREATE OR REPLACE FUNCTION @mirror@.save_notes (statement text) RETURNS void LANGUAGE plpgsql AS $$
+DECLARE among oid[] := coalesce(@mirror@.relations_named_in(statement, 'trigger'), ARRAY(SELECT tgrelid FROM pg_trigger WHERE tgfoid = '@mirror@.guard'::regproc));
 BEGIN
   INSERT INTO @mirror@.scratch SELECT tgrelid, description FROM pg_trigger g JOIN pg_description ON objoid = g.oid
-  WHERE classoid = 'pg_trigger'::regclass AND tgfoid = '@mirror@.guard'::regproc
+  WHERE tgrelid = ANY (ARRAY(SELECT unnest(@mirror@.parts(id)) FROM unnest(among) id)) AND classoid = 'pg_trigger'::regclass AND tgfoid = '@mirror@.guard'::regproc
     -- The name may be out of sight, or spelled otherwise.
     AND (statement ~* 'SQL function|U&"' OR tgname !~ '^[a-z0-9_]+$' OR strpos(lower(statement), tgname) > 0)
     AND (SELECT bool_or(relpersistence <> 't') FROM pg_class WHERE oid = tgrelid);

@@ -167,6 +167,8 @@ SET
   search_path = pg_catalog,
   pg_temp
 SET
+  plan_cache_mode = force_generic_plan
+SET
   enable_seqscan = off
 SET
   jit = off AS $$
@@ -183,6 +185,8 @@ CREATE OR REPLACE FUNCTION @mirror@.keep_found (tables jsonb) RETURNS void LANGU
 SET
   search_path = pg_catalog,
   pg_temp
+SET
+  plan_cache_mode = force_generic_plan
 SET
   enable_seqscan = off
 SET

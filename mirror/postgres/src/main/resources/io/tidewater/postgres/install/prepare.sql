@@ -49,6 +49,29 @@ BEGIN
   PERFORM @mirror@.hold(root) WHERE @mirror@.obstacle(root) IS NULL;
 END $$;
 
+-- The leaves of a mirrored table that surely need nothing, found all at once. Only the two usual kinds are known here:
+-- those with their table's primary key, and those that log whole rows for want of one.
+CREATE OR REPLACE FUNCTION @mirror@.fitting_partitions (root oid, key smallint[], parts oid[]) RETURNS oid[] LANGUAGE plpgsql STABLE AS $$
+DECLARE
+  guarded boolean := @mirror@.settings() -> 'guard';
+  guard oid := '@mirror@.guard'::regproc;
+  on_truncate oid := '@mirror@.on_truncate'::regproc;
+  key_index oid := (SELECT indexrelid FROM pg_index WHERE indrelid = root AND indisprimary AND key <> '{}' LIMIT 1);
+BEGIN
+  IF @mirror@.excludes_anything() OR @mirror@.has_old_snapshot() OR @mirror@.former_notes() <> '{}' OR @mirror@.remembered() <> '{}' THEN RETURN '{}'; END IF;
+  RETURN ARRAY(SELECT c.oid FROM pg_class c, LATERAL (
+      SELECT count(*) FILTER (WHERE tgfoid = on_truncate) AS truncations, count(*) FILTER (WHERE tgfoid = guard) AS guards,
+        count(*) FILTER (WHERE tgfoid = guard AND tgtype = 30 AND tgqual IS NULL AND cardinality(tgattr) = 0
+          AND tgenabled = CASE WHEN guarded THEN 'A' ELSE 'D' END) AS whole,
+        max((SELECT description FROM pg_description WHERE objoid = g.oid AND classoid = 'pg_trigger'::regclass LIMIT 1)) FILTER (WHERE tgfoid = guard) AS note
+      FROM pg_trigger g WHERE tgrelid = c.oid) triggers
+    WHERE c.oid = ANY (parts) AND relkind = 'r' AND relispartition AND (truncations = 1 OR truncations = 0 AND reltoastrelid <> 0)
+      AND guards = (guarded OR note IS NOT NULL)::int AND whole = guards
+      AND CASE relreplident WHEN 'f' THEN note IS NULL OR key = '{}' AND note = format('{"relation": "%s", "former_identity": "d"}', c.oid)
+        WHEN 'd' THEN note IS NULL
+          AND key_index = (SELECT pg_partition_root(indexrelid) FROM pg_index WHERE indrelid = c.oid AND indisprimary AND indimmediate LIMIT 1) END);
+END $$;
+
 -- Brings a table and its partitions in line with the settings: publication, replica identity, note and guard.
 -- Unless it is patient, it leaves to capture what can wait and would need further locks.
 CREATE OR REPLACE FUNCTION @mirror@.prepare_table (root oid, patiently boolean) RETURNS void LANGUAGE plpgsql AS $$
@@ -61,6 +84,7 @@ DECLARE
   full_clashes boolean;
   full_may_stay boolean;
   parts oid[];
+  unsure oid[];
   key smallint[];
   divergent oid[];
   part pg_class;
@@ -103,7 +127,9 @@ BEGIN
       WHERE locktype = 'relation' AND pid = pg_backend_pid() AND mode IN ('ShareUpdateExclusiveLock', 'ShareLock', 'ShareRowExclusiveLock', 'AccessExclusiveLock'));
     divergent := ARRAY(SELECT unnest(@mirror@.divergent_partitions(root)) EXCEPT SELECT unnest(parts));
   END IF;
-  FOR part IN SELECT * FROM pg_class WHERE oid = ANY (parts) AND relkind IN ('r', 'p') AND (wanted OR @mirror@.owns(oid)) ORDER BY oid <> root LOOP
+  unsure := CASE WHEN wanted AND cardinality(parts) > 1
+    THEN ARRAY(SELECT unnest(parts) EXCEPT SELECT unnest(@mirror@.fitting_partitions(root, key, parts))) ELSE parts END;
+  FOR part IN SELECT * FROM pg_class WHERE oid = ANY (unsure) AND relkind IN ('r', 'p') AND (wanted OR @mirror@.owns(oid)) ORDER BY oid <> root LOOP
     note := @mirror@.note_denials(part.oid, CASE WHEN part.oid = root THEN parts[2:] || divergent ELSE '{}' END, arrivals, @mirror@.note(part.oid));
     IF part.relkind = 'r' AND (wanted OR patiently) THEN
       note := @mirror@.fit_identity(root, key, part, wanted, full_may_stay, note);

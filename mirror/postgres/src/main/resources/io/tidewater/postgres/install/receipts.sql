@@ -26,7 +26,7 @@ DO $$ BEGIN
   END IF;
   IF to_regclass('@mirror@.findings') IS NULL THEN
     -- Each table as a statement found it that changed its layout. JSON's null if that is not known, as for earlier notices.
-    -- Under the negative of a relation's oid is what else a statement has covered up. See Covers.
+    -- Under the negative of a relation's oid is what else a statement has covered up. See Covers. Zero stands for any command.
     CREATE UNLOGGED TABLE @mirror@.findings (writer xid8 NOT NULL, place pg_lsn NOT NULL, relation bigint NOT NULL, found jsonb NOT NULL);
     INSERT INTO @mirror@.findings SELECT writer, place, relation, 'null' FROM @mirror@.receipts WHERE relation IS NOT NULL;
   END IF;

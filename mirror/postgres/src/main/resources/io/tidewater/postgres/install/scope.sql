@@ -31,6 +31,48 @@ BEGIN
     SELECT root UNION SELECT inhrelid FROM tree JOIN pg_inherits ON inhparent = tree.oid WHERE NOT inhdetachpending) TABLE tree);
 END $$;
 
+-- The relations of a schema, apart from indexes. pg_class has no index that leads with the schema.
+CREATE OR REPLACE FUNCTION @mirror@.relations_in (schema oid) RETURNS oid[] LANGUAGE plpgsql STABLE AS $$
+BEGIN RETURN ARRAY(SELECT id FROM (
+  SELECT CASE classid WHEN 'pg_class'::regclass THEN objid WHEN 'pg_type'::regclass THEN (SELECT nullif(max(typrelid), 0) FROM pg_type WHERE oid = objid) END
+  FROM pg_depend WHERE refclassid = 'pg_namespace'::regclass AND refobjid = schema OFFSET 0) found(id) WHERE id IS NOT NULL);
+END $$;
+
+-- The same for its types, apart from arrays and the rows of tables.
+CREATE OR REPLACE FUNCTION @mirror@.types_in (schema oid) RETURNS oid[] LANGUAGE plpgsql STABLE AS $$
+BEGIN RETURN ARRAY(SELECT objid FROM pg_depend WHERE refclassid = 'pg_namespace'::regclass AND refobjid = schema AND classid::bigint = 'pg_type'::regclass::bigint);
+END $$;
+
+-- At least all the relations that a statement names, for a command of which PostgreSQL lists none. Its search path must follow
+-- its text. Null if that text may be out of sight, or is so long that reading the catalog costs less.
+CREATE OR REPLACE FUNCTION @mirror@.relations_named_in (statement text, command text) RETURNS oid[] LANGUAGE plpgsql STABLE
+SET
+  search_path = pg_catalog,
+  pg_temp
+SET
+  plan_cache_mode = force_generic_plan
+SET
+  enable_seqscan = off
+SET
+  jit = off AS $$
+DECLARE
+  names name[];
+  schemas oid[];
+BEGIN
+  IF octet_length(statement) > 20000 OR statement ~* 'SQL function|extension|U&"|""' OR statement !~* command THEN RETURN NULL; END IF;
+  -- A quote in a comment or string must not mislead, so what lies between any two quotes counts too.
+  names := ARRAY(SELECT unnest(ARRAY[word, lower(word COLLATE "C"), lower(word COLLATE "default") COLLATE "C"]::name[])
+    FROM regexp_split_to_table(statement, '(?:(?![A-Za-z0-9_$])[[:ascii:]])+') word UNION SELECT string_to_table(statement, '"')::name);
+  schemas := ARRAY(SELECT oid FROM pg_namespace WHERE nspname = ANY (names));
+  -- A function may run as any role.
+  IF statement ~ '[$]user' THEN
+    schemas := schemas || ARRAY(SELECT id FROM pg_roles, to_regnamespace(quote_ident(rolname)) id WHERE id IS NOT NULL)::oid[];
+  END IF;
+  RETURN ARRAY(SELECT oid FROM unnest(ARRAY(SELECT name FROM unnest(names) name WHERE EXISTS (SELECT FROM pg_class WHERE relname = name OFFSET 0))) name,
+      unnest(schemas) schema, LATERAL (SELECT oid FROM pg_class WHERE relname = name AND relnamespace = schema OFFSET 0) found
+    UNION SELECT unnest(@mirror@.relations_in(schema)) FROM unnest(schemas) schema WHERE 'tables' = ANY (names));
+END $$;
+
 -- The columns that logical decoding sends.
 CREATE OR REPLACE FUNCTION @mirror@.sent_columns (root oid) RETURNS SETOF pg_attribute LANGUAGE sql STABLE AS $$
   SELECT * FROM pg_attribute WHERE attrelid = root AND attnum > 0 AND NOT attisdropped
@@ -45,7 +87,7 @@ $$;
 -- Whether a type is or holds a regclass, an aclitem or the like. Such a value prints as a name that can change while its row does not.
 CREATE OR REPLACE FUNCTION @mirror@.names_objects (declared oid) RETURNS boolean LANGUAGE plpgsql STABLE AS $$
 BEGIN
-  IF declared < 10000 THEN RETURN EXISTS (SELECT FROM pg_type WHERE oid = declared AND (typname LIKE 'reg%' OR typname ^@ '_reg' OR typname LIKE '%aclitem')); END IF;
+  IF declared < 10000 THEN RETURN format_type(declared, NULL) ~ '^(reg|aclitem)'; END IF;
   RETURN EXISTS (SELECT FROM pg_type t, LATERAL (
       SELECT t.typelem UNION ALL SELECT t.typbasetype
       UNION ALL SELECT atttypid FROM pg_attribute WHERE attrelid = t.typrelid AND attnum > 0
@@ -74,8 +116,8 @@ CREATE OR REPLACE FUNCTION @mirror@.key (root oid) RETURNS smallint[] LANGUAGE p
 DECLARE declared smallint[] := @mirror@.declared_key(root);
 BEGIN
   IF declared = '{}' OR pg_partition_root(root) IS NULL THEN RETURN declared; END IF;
-  RETURN CASE WHEN EXISTS (SELECT FROM pg_constraint own WHERE conparentid > 0 AND CASE WHEN condeferrable AND contype IN ('p', 'u')
-    THEN pg_partition_root(conrelid) = root AND EXISTS (SELECT FROM pg_constraint WHERE oid = own.conparentid AND contype = 'p') END)
+  RETURN CASE WHEN EXISTS (SELECT FROM pg_constraint own WHERE conrelid = ANY (@mirror@.parts(root)) AND CASE WHEN condeferrable AND contype IN ('p', 'u')
+    THEN EXISTS (SELECT FROM pg_constraint WHERE oid = own.conparentid AND contype = 'p') END)
   THEN '{}' ELSE declared END;
 END $$;
 

@@ -274,10 +274,10 @@ BEGIN
       SELECT objid, CASE command_tag WHEN 'CREATE VIEW' THEN 'printed' ELSE 'kept' END WHERE classid = 'pg_class'::regclass
       UNION ALL SELECT ev_class, 'printed' FROM pg_rewrite
       WHERE classid = 'pg_rewrite'::regclass AND oid = objid AND rulename = '_RETURN' AND command_tag = 'CREATE RULE'
-      UNION ALL SELECT oid, 'kept' FROM pg_class WHERE command_tag = 'ALTER SCHEMA' AND relnamespace = objid AND relkind = 'v'
+      UNION ALL SELECT unnest(@mirror@.relations_in(objid)), 'kept' WHERE command_tag = 'ALTER SCHEMA'
       UNION ALL SELECT @mirror@.respelt_views(classid, objid), 'doubted'
       WHERE command_tag ~ '^ALTER' AND statement ~* CASE command_tag WHEN 'ALTER SCHEMA' THEN 'rename' ELSE 'rename|schema' END) views(target, query)
-    WHERE EXISTS (SELECT FROM pg_class WHERE oid = target AND relkind = 'v' AND relpersistence <> 't') GROUP BY target
+    WHERE (SELECT bool_or(relkind = 'v' AND relpersistence <> 't') FROM pg_class WHERE oid = target) GROUP BY target
   LOOP
     IF @mirror@.message_prefix() IS NULL THEN RETURN; END IF;
     PERFORM @mirror@.announce_view(touched.target, touched.query);

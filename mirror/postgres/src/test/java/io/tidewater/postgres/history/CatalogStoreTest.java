@@ -35,7 +35,7 @@ class CatalogStoreTest {
     }
 
     private String publish(long position) {
-        String key = catalogs.stage(position, MirrorCatalog.Stored.EMPTY);
+        String key = catalogs.stage(position, MirrorCatalog.Frozen.of(MirrorCatalog.Stored.EMPTY));
         catalogs.ensureStored(key);
         catalogs.published(key);
         return key;

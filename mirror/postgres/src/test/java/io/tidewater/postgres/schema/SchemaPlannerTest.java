@@ -8,7 +8,6 @@ import io.tidewater.table.schema.Column;
 import io.tidewater.table.schema.Refill;
 import io.tidewater.table.schema.SourceZones;
 import io.tidewater.table.schema.Value;
-import io.tidewater.testkit.KnownBug;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -114,18 +113,18 @@ class SchemaPlannerTest {
                 "attached partition");
     }
 
-    @ParameterizedTest
-    @CsvSource({"true, false, before its rows had arrived", "false, true, indexed"})
-    void aClosedOrIndexedTableTakesAnEmptyPartitionButNoOtherColumns(boolean closed, boolean indexed, String cause) {
-        var circumstances = new Circumstances(closed, indexed, Set.of(), Set.of());
+    @Test
+    void aClosedTableTakesAnEmptyPartitionButNoOtherColumns() {
+        var circumstances = new Circumstances(true, false, Set.of(), Set.of());
         Notice.Described wider = described(table(List.of(OID, NEW_LEAF), ID, N), Set.of(NEW_LEAF));
 
         assertThat(plan(mirrored(KEYED), wider, circumstances)).isInstanceOf(SchemaPlan.Keep.class);
-        assertReplaced(plan(mirrored(KEYED), described(table(List.of(OID), ID), Set.of()), circumstances), cause);
+        assertReplaced(
+                plan(mirrored(KEYED), described(table(List.of(OID), ID), Set.of()), circumstances),
+                "before its rows had arrived");
     }
 
     @Test
-    @KnownBug(value = "Capture's index of a table's rows holds only for the same columns", failsWith = "indexed")
     void anIndexedTableTakesANewColumnWithoutACopy() {
         SourceTable wider =
                 table(List.of(OID), ID, N, column(3, "added", INT4, -1)).withKey(List.of());

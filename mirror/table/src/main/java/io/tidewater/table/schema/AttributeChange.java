@@ -1,10 +1,9 @@
 package io.tidewater.table.schema;
 
-import com.google.common.collect.Maps;
-import com.google.common.collect.Sets;
 import io.tidewater.table.codec.ByteInput;
 import io.tidewater.table.codec.ByteOutput;
 import io.tidewater.table.source.SourceAttributes;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -25,12 +24,24 @@ public record AttributeChange(Attributes set, Optional<List<String>> removed) {
     }
 
     public static AttributeChange between(Attributes before, Attributes now) {
-        return new AttributeChange(
-                Attributes.of(Maps.filterEntries(
-                        now.values(),
-                        entry -> !entry.getValue().equals(before.values().get(entry.getKey())))),
-                Optional.of(List.copyOf(
-                        Sets.difference(before.values().keySet(), now.values().keySet()))));
+        Map<String, String> set = new TreeMap<>();
+        List<String> removed = new ArrayList<>();
+        // Both are sorted, and a database may have hundreds of thousands.
+        List<String> oldNames = before.values().keySet().asList();
+        List<String> oldValues = before.values().values().asList();
+        int old = 0;
+        for (Map.Entry<String, String> entry : now.values().entrySet()) {
+            String name = entry.getKey();
+            while (old < oldNames.size() && oldNames.get(old).compareTo(name) < 0) {
+                removed.add(oldNames.get(old++));
+            }
+            boolean existed = old < oldNames.size() && oldNames.get(old).equals(name);
+            if (!existed || !oldValues.get(old++).equals(entry.getValue())) {
+                set.put(name, entry.getValue());
+            }
+        }
+        removed.addAll(oldNames.subList(old, oldNames.size()));
+        return new AttributeChange(Attributes.of(set), Optional.of(List.copyOf(removed)));
     }
 
     public Attributes applyTo(Attributes before) {

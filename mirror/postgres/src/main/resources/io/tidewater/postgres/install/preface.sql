@@ -1,0 +1,7 @@
+-- What Tidewater runs in one transaction to set a database up. This is for review: `up` and `postgres install` run it themselves.
+-- Capture then creates the logical replication slot @mirror@, and calls prepare_table, which runs these for each mirrored table:
+--   ALTER PUBLICATION @mirror@ ADD TABLE ONLY t;
+--   CREATE TRIGGER @mirror@_guard_... BEFORE INSERT OR UPDATE OR DELETE ON t EXECUTE FUNCTION @mirror@.guard();
+--   ALTER TABLE ONLY t ENABLE ALWAYS TRIGGER @mirror@_guard_...;
+-- A table without a usable key also gets REPLICA IDENTITY FULL, and a partition may get a trigger on TRUNCATE.
+-- `postgres check` lists the tables, and `postgres uninstall` undoes it all.
