@@ -15,13 +15,12 @@ public final class Codes {
 
     /** For a row that is not NULL. */
     public static long of(ColumnVector vector, int row) {
-        return switch (vector) {
-            case LongVector numbers -> numbers.values()[row];
-            case BytesVector strings -> Words.hash(strings.data(), strings.start(row), strings.end(row));
-        };
+        return vector instanceof BytesVector strings
+                ? Words.hash(strings.data(), strings.start(row), strings.end(row))
+                : ((LongVector) vector).values()[row];
     }
 
-    /** Whether two rows that are not NULL have the same value. */
+/** Whether two rows that are not NULL have the same value. */
     public static boolean equal(ColumnVector vector, int row, int other) {
         return switch (vector) {
             case LongVector numbers -> numbers.values()[row] == numbers.values()[other];

@@ -360,6 +360,15 @@ public final class ColumnBuffer {
         return data;
     }
 
+    /** Adds rows with room for so many bytes of {@link #data}. The caller writes those, and the rows' ends to the array. */
+    int[] addStringRows(int count, int bytes) {
+        if (table != null) {
+            spellOut();
+        }
+        addStrings(count, bytes);
+        return offsets;
+    }
+
     private void spellOut() {
         StringTable.Storage entries = requireNonNull(table).storage();
         int rows = size;

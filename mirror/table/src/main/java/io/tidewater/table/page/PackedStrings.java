@@ -23,7 +23,8 @@ final class PackedStrings {
     static final int COMPRESSED = 2;
 
     private final PackedNumbers sizes = new PackedNumbers();
-    private byte[] bytes = {};
+    private final byte[] letterOf = new byte[1 << Byte.SIZE];
+private byte[] bytes = {};
     private byte[] expanded = {};
     private int table;
     private int rows;
@@ -40,40 +41,76 @@ final class PackedStrings {
 
     /**
      * @param chosen ascending rows, or null for the block's first so many
-     * @param scratch room for a block's numbers
+     * @param places room for a block's numbers
      */
-    void read(int block, int @Nullable [] chosen, int count, long[] scratch, ColumnBuffer into) {
-        sizes.unpack(block, scratch, 0);
+    void read(int block, int @Nullable [] chosen, int count, long[] places, ColumnBuffer into) {
         int prefixStart = table + Words.littleInt(bytes, table + block * Integer.BYTES) + 1;
         int prefix = bytes[prefixStart - 1] & 0xFF;
         int form = bytes[prefixStart + prefix];
         int body = prefixStart + prefix + 1;
+        
+        sizes.unpack(block, places, 0);
+        locate(places, chosen == null ? count : count == 0 ? 0 : chosen[count - 1] + 1, prefix);
+        long total = 0;
+        for (int i = 0; i < count; i++) {
+            places[i] = places[chosen == null ? i : chosen[i]];
+            total += (int) places[i];
+        }
+
+        int row = into.size();
+        int[] offsets = into.addStringRows(count, Math.toIntExact(total + Long.BYTES));
+        byte[] target = into.data();
+        for (int i = 0; i < count; i++) {
+            offsets[row + i + 1] = offsets[row + i] + (int) places[i];
+        }
+        if (form == LETTERS) {
+            int alphabet = bytes[body] & 0xFF;
+            System.arraycopy(bytes, body + 1, letterOf, 0, alphabet);
+            int width = BitFields.width(alphabet - 1L);
+            for (int i = 0; i < count; i++) {
+                int at = offsets[row + i];
+                int length = (int) places[i];
+                copyPrefix(prefixStart, Math.min(prefix, length), target, at);
+                spell(body + 1 + alphabet, width, (int) (places[i] >>> Integer.SIZE), length - prefix, target, at + prefix);
+            }
+            return;
+        }
         byte[] suffixes = form == COMPRESSED ? expand(body) : bytes;
         int origin = form == COMPRESSED ? 0 : body;
-        int length = 0;
-        int start = 0;
-        int end = 0;
-        for (int row = 0, taken = 0; taken < count && row < Blocks.rows(rows, block); row++) {
-            if (scratch[row] != REPEAT) {
-                length = (int) scratch[row] - 1;
-                start = end;
-                end += Math.max(length - prefix, 0);
-            }
-            if (chosen == null || chosen[taken] == row) {
-                taken++;
-                byte[] target = into.addString(length);
-                int at = into.start(into.size() - 1);
-                System.arraycopy(bytes, prefixStart, target, at, Math.min(prefix, length));
-                if (form == LETTERS) {
-                    spell(body, start, end, target, at + prefix);
-                } else if (end > start) {
-                    System.arraycopy(suffixes, origin + start, target, at + prefix, end - start);
-                }
+        for (int i = 0; i < count; i++) {
+            int at = offsets[row + i];
+            int length = (int) places[i];
+            copyPrefix(prefixStart, Math.min(prefix, length), target, at);
+            if (length > prefix) {
+                System.arraycopy(suffixes, origin + (int) (places[i] >>> Integer.SIZE), target, at + prefix, length - prefix);
             }
         }
     }
 
-    private byte[] expand(int body) {
+    /** Replaces so many rows' sizes by where their suffixes start, in the high half, and by their whole lengths. */
+    private static void locate(long[] sizes, int count, int prefix) {
+        long place = 0;
+        long end = 0;
+        for (int row = 0; row < count; row++) {
+            if (sizes[row] != REPEAT) {
+                long length = sizes[row] - 1;
+                place = end << Integer.SIZE | length;
+                end += Math.max(length - prefix, 0);
+            }
+            sizes[row] = place;
+        }
+    }
+
+    /** It may write up to eight bytes more. */
+    private void copyPrefix(int start, int length, byte[] target, int at) {
+        if (length <= Long.BYTES) {
+            Words.putLittleLong(target, at, Words.littleLong(bytes, start));
+        } else {
+            System.arraycopy(bytes, start, target, at, length);
+        }
+    }
+
+private byte[] expand(int body) {
         int length = Words.littleInt(bytes, body);
         if (expanded.length < length) {
             expanded = new byte[length];
@@ -83,13 +120,16 @@ final class PackedStrings {
         return expanded;
     }
 
-    private void spell(int body, int from, int to, byte[] target, int at) {
-        int alphabet = bytes[body] & 0xFF;
-        int width = BitFields.width(alphabet - 1L);
-        long mask = BitFields.mask(width);
-        int letters = body + 1 + alphabet;
-        for (int letter = from; letter < to; letter++) {
-            target[at + letter - from] = bytes[body + 1 + (int) BitFields.get(bytes, letters, letter * width, mask)];
+    /** Eight letters at a time, so it too may write more. A letter has under eight bits. */
+    private void spell(int letters, int width, int first, int count, byte[] target, int at) {
+        int mask = ((1 << width) - 1) & 0xFF;
+        for (int done = 0; done < count; done += Long.BYTES) {
+            long word = BitFields.get(bytes, letters, (first + done) * width, -1);
+            long spelled = 0;
+            for (int i = 0; i < Long.BYTES; i++) {
+                spelled |= (letterOf[(int) (word >>> (i * width)) & mask] & 0xFFL) << (i * Byte.SIZE);
+            }
+            Words.putLittleLong(target, at + done, spelled);
         }
     }
 }
