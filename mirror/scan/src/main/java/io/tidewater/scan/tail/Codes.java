@@ -20,7 +20,7 @@ public final class Codes {
                 : ((LongVector) vector).values()[row];
     }
 
-/** Whether two rows that are not NULL have the same value. */
+    /** Whether two rows that are not NULL have the same value. */
     public static boolean equal(ColumnVector vector, int row, int other) {
         return switch (vector) {
             case LongVector numbers -> numbers.values()[row] == numbers.values()[other];

@@ -5,7 +5,6 @@ import io.tidewater.table.schema.TableSchema;
 import io.tidewater.table.schema.ValueOrder;
 import io.tidewater.table.state.IndexDefinition;
 import java.util.List;
-import java.util.Optional;
 import java.util.stream.Stream;
 
 /**
@@ -36,12 +35,12 @@ record TailLayout(List<Integer> keyColumnIds, List<Column> columns, List<Column>
                         .noneMatch(column -> ValueOrder.of(column.type()) == ValueOrder.FLOATS);
     }
 
-    /** Whether the key and its columns are the same in the schema, whatever their names. */
+    /** Whether the key is the same in the schema, and so are its columns whatever their names, unless the schema lacks them. */
     boolean fits(TableSchema table) {
         return table.keyColumnIds().equals(keyColumnIds)
                 && columns.stream()
-                        .allMatch(own ->
-                                table.column(own.id()).map(TailLayout::nameless).equals(Optional.of(nameless(own))));
+                        .allMatch(own -> table.column(own.id()).map(TailLayout::nameless).stream()
+                                .allMatch(nameless(own)::equals));
     }
 
     boolean serves(TableSchema table, IndexDefinition index) {

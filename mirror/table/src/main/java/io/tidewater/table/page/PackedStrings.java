@@ -24,14 +24,13 @@ final class PackedStrings {
 
     private final PackedNumbers sizes = new PackedNumbers();
     private final byte[] letterOf = new byte[1 << Byte.SIZE];
-private byte[] bytes = {};
+    private byte[] bytes = {};
     private byte[] expanded = {};
     private int table;
-    private int rows;
 
     void view(byte[] packed, int from, int count) {
         bytes = packed;
-        rows = count;
+
         table = sizes.view(packed, from, count);
     }
 
@@ -48,7 +47,7 @@ private byte[] bytes = {};
         int prefix = bytes[prefixStart - 1] & 0xFF;
         int form = bytes[prefixStart + prefix];
         int body = prefixStart + prefix + 1;
-        
+
         sizes.unpack(block, places, 0);
         locate(places, chosen == null ? count : count == 0 ? 0 : chosen[count - 1] + 1, prefix);
         long total = 0;
@@ -71,7 +70,13 @@ private byte[] bytes = {};
                 int at = offsets[row + i];
                 int length = (int) places[i];
                 copyPrefix(prefixStart, Math.min(prefix, length), target, at);
-                spell(body + 1 + alphabet, width, (int) (places[i] >>> Integer.SIZE), length - prefix, target, at + prefix);
+                spell(
+                        body + 1 + alphabet,
+                        width,
+                        (int) (places[i] >>> Integer.SIZE),
+                        length - prefix,
+                        target,
+                        at + prefix);
             }
             return;
         }
@@ -82,7 +87,8 @@ private byte[] bytes = {};
             int length = (int) places[i];
             copyPrefix(prefixStart, Math.min(prefix, length), target, at);
             if (length > prefix) {
-                System.arraycopy(suffixes, origin + (int) (places[i] >>> Integer.SIZE), target, at + prefix, length - prefix);
+                System.arraycopy(
+                        suffixes, origin + (int) (places[i] >>> Integer.SIZE), target, at + prefix, length - prefix);
             }
         }
     }
@@ -110,7 +116,7 @@ private byte[] bytes = {};
         }
     }
 
-private byte[] expand(int body) {
+    private byte[] expand(int body) {
         int length = Words.littleInt(bytes, body);
         if (expanded.length < length) {
             expanded = new byte[length];
