@@ -39,7 +39,7 @@ Tables of the mirror's own need no change of the logs. Their files are named in 
 
 ## Large values that an update leaves out
 
-A segment gets one more optional column, with a bit for each of the table's columns that says "unchanged". A segment without it has none, so older ones read as before.
+They need nothing in the format: [capture resolves them](copies-and-standbys.md#values-that-an-update-leaves-out-and-the-next-one-replaces).
 
 ## Upgrading
 
