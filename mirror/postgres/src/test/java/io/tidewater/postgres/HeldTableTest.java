@@ -313,7 +313,7 @@ class HeldTableTest {
                 .isEqualTo(restarts && inMidCommit);
     }
 
-    /** The table does not fit the cache. It is held since a resume would start a copy over again. */
+    /** The table does not fit the cache. Its transaction has changed it before, so it is held in place of a resume. */
     @Test
     void aHeldTableOpensUnderSteadyUpdatesThatNeedLookups() throws Exception {
         rig.set("source.max_table_wait", "1m");
@@ -329,7 +329,7 @@ class HeldTableTest {
                 INSERT INTO busy SELECT g / 80, 0, string_agg(md5(g::text), '') FROM generate_series(0, 239999) g GROUP BY 1""");
         awaitPosition();
         reads = rig.holdReadsOfRows();
-        rig.sql("UPDATE busy SET n = 1 WHERE id = '0'");
+        rig.sql("INSERT INTO busy VALUES ('new', 0, ''); UPDATE busy SET n = 1 WHERE id = '0'");
         rig.awaitProblem("Holding public.busy");
         rig.sql("TRUNCATE busy0", "TRUNCATE busy0"); // Over their scans, the cache sheds what the first has noted.
         var updates = new AtomicInteger();
