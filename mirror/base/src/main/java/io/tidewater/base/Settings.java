@@ -206,8 +206,8 @@ public final class Settings {
             Units::count);
     public static final Setting<Long> QUERY_SPREAD_ROWS = add(
             "query.spread_rows",
-            "2M",
-            "A heavy query over at least so many rows is spread over the query nodes, if that pays. `0` spreads whatever can be divided, however small.",
+            "1M",
+            "A grouping or top-N over at least so many rows is spread over the query nodes, if that pays. `0` spreads whatever can be divided, however small.",
             Units::count);
     public static final Setting<Duration> QUERY_QUICK_TIME =
             duration("query.quick_time", "500ms", "Processor time after which a query counts as heavy.");

@@ -26,6 +26,8 @@ import io.tidewater.table.schema.Column;
 import io.tidewater.table.schema.ColumnType;
 import io.tidewater.table.schema.Value;
 import io.tidewater.table.state.Labels;
+import io.tidewater.table.state.TableIndex;
+import io.tidewater.table.state.TableState;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
@@ -44,6 +46,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ScanSizes {
     private static final int MOST_TENANTS = 64;
+    private static final long MOST_ROWS_WITHOUT_INDEX = 64_000_000;
 
     /** For a key that has several columns, or a column that is none. */
     private static final int ROWS_PER_VALUE = 16;
@@ -108,18 +111,24 @@ public final class ScanSizes {
                 : PageFinder.ofTenants(index.viewWithoutTail(), new Tenancy(in.values(), false), filter);
     }
 
-    /** Whether they are large only until an index has been built. */
+    /** Whether they are large only until an index has been built. Searches for tenants come in such numbers that any counts. */
     public boolean awaitIndex() {
         for (int scan = 0; scan < requests.size(); scan++) {
             ScanRequest request = requests.get(scan);
-            TableParts parts = tables.get(scan).parts();
-            Stream<Integer> searched = Filter.conjuncts(request.filter()).stream()
-                    .flatMap(term -> term instanceof Filter.In in ? Stream.of(in.columnId()) : Stream.empty());
-            Stream<Integer> joined = request.semiJoins().stream()
-                    .filter(_ -> tenantShare.isPresent())
-                    .map(SemiJoin::columnId);
-            if (Stream.concat(searched, joined).anyMatch(id -> AwaitedIndexes.isComing(id, true, parts, caches))) {
-                return true;
+            TableState table = tables.get(scan).parts().version().orElse(null);
+            for (TableIndex index :
+                    table == null ? List.<TableIndex>of() : table.indexes().values()) {
+                int id = index.definition().columnId();
+                boolean serves = index.definition().isChild()
+                        ? tenantShare.isPresent()
+                                && request.semiJoins().stream().anyMatch(join -> join.columnId() == id)
+                        : Filter.conjuncts(request.filter()).stream()
+                                .anyMatch(term -> term instanceof Filter.In in && in.columnId() == id);
+                if (serves
+                        && AwaitedIndexes.isComing(id, false, tables.get(scan).parts(), caches)
+                        && (index.definition().byTenant() || unjoined(scan).read() > MOST_ROWS_WITHOUT_INDEX)) {
+                    return true;
+                }
             }
         }
         return false;
