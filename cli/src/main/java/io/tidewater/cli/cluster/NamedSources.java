@@ -130,7 +130,7 @@ public final class NamedSources {
             link = Primaries.sole(source).connect();
         } catch (UserError e) {
             System.err.printf(
-                    "The source %s does not answer, so its replication slot %s and all else that was installed stay there: %s%n",
+                    "The source %s does not answer, so its replication slot %s and its triggers stay there. To remove those, add it again once it answers, and remove it then. %s%n",
                     source.sourceName(), SourceDatabase.of(source).name(), e.getMessage());
             return;
         }

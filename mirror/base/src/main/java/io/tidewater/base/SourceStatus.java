@@ -64,11 +64,14 @@ public record SourceStatus(
         Function<String, Optional<Number>> figure =
                 it -> Optional.ofNullable(capture.gauges().get(gauge(name, it)));
         Optional<Double> lag = figure.apply(LAG_SECONDS).map(Number::doubleValue);
+        long captured = figure.apply(CAPTURED_POSITION).orElse(0).longValue();
         return new SourceStatus(
                 name,
                 figure.apply(COPIED).orElse(0).intValue() == 0 ? "copying" : stateAt(lag.orElse(0.0)),
-                figure.apply(POSITION).map(Number::longValue).orElse(null),
-                figure.apply(CAPTURED_POSITION).orElse(0).longValue(),
+                figure.apply(POSITION)
+                        .map(end -> Math.max(captured, end.longValue()))
+                        .orElse(null),
+                captured,
                 lag.orElse(null),
                 figure.apply(BACKLOG_BYTES).map(Number::longValue).orElse(null),
                 capture.problems().stream()

@@ -110,6 +110,11 @@ public interface Catalog {
         return List.of("public");
     }
 
+    /** Whether the operators of a type in this schema are found. */
+    default boolean findsOperatorsOf(String schema) {
+        return searchedSchemas().contains(schema);
+    }
+
     /** How the catalog knows a column. */
     default Optional<Field.Origin> origin(Relation relation, String column) {
         return Optional.empty();

@@ -254,9 +254,12 @@ public final class PostgresCaptureNode implements Node {
         }
         source.progress().ifPresent(progress -> {
             progress.recovery()
-                    .ifPresent(reason -> problems.add(
-                            "Copying every table again, because %s. The mirror stays at its last position until that is done."
-                                    .formatted(reason)));
+                    .ifPresent(reason -> problems.add("Copying every table again, because %s. %s until that is done."
+                            .formatted(
+                                    reason,
+                                    markOf("").isEmpty()
+                                            ? "The mirror stays at its last position"
+                                            : "They stay as they were")));
             progress.lockWait()
                     .ifPresent(table -> problems.add(
                             "Waiting for a lock on %s, which another transaction holds.".formatted(table)));

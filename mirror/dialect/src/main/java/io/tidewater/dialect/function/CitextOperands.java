@@ -68,6 +68,6 @@ public final class CitextOperands {
             throw Convention.SEARCH_PATH.refusal(Convention.UNKNOWN);
         }
         return !(type.identity() instanceof UserType user
-                && (user.schema().equals("pg_catalog") || path.contains(user.schema())));
+                && (user.schema().equals("pg_catalog") || functions.catalog().findsOperatorsOf(user.schema())));
     }
 }

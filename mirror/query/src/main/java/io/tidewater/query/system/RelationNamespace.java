@@ -213,6 +213,18 @@ public final class RelationNamespace {
             return namespace.origins.of(relation, column);
         }
 
+        /** A session that has a schema on its path would have it at a further source too, and compare that source's values so. */
+        @Override
+        public boolean findsOperatorsOf(String schema) {
+            return path.schemas().contains(schema)
+                    || (confinedTo == 0
+                            && namespace
+                                    .schemaOwners
+                                    .atFurtherSource(schema)
+                                    .filter(path.schemas()::contains)
+                                    .isPresent());
+        }
+
         @Override
         public List<String> searchedSchemas() {
             return path.schemas();
@@ -615,7 +627,7 @@ public final class RelationNamespace {
     }
 
     private void explainAbsence(String schema, String name) {
-        if (Description.isListing(database)) {
+        if (Description.isListing(schemaOwners.factsOf(schema))) {
             throw new PgException(
                             SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
                             "relation \"%s\" is not among the tables that have joined the mirror so far"

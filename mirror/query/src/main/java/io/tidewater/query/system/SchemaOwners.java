@@ -3,6 +3,7 @@ package io.tidewater.query.system;
 import io.tidewater.pgsql.PgException;
 import io.tidewater.pgsql.SqlState;
 import io.tidewater.table.schema.Attributes;
+import io.tidewater.table.schema.Description;
 import io.tidewater.table.schema.SourceView;
 import io.tidewater.table.schema.TableSchema;
 import io.tidewater.table.source.SourceAttributes;
@@ -17,10 +18,16 @@ import java.util.stream.Stream;
 /** Which of several sources each schema belongs to. The first source may create one that the mirror has given to another. */
 final class SchemaOwners {
     private final List<SourceScope> further;
+    private final List<SourceScope> undescribed;
     private final Set<String> ofFirst;
+    private final Attributes database;
 
     SchemaOwners(List<TableSchema> tables, Collection<SourceView> views, Attributes database) {
+        this.database = database;
         further = SourceAttributes.further(database);
+        undescribed = further.stream()
+                .filter(it -> !Description.isWhole(SourceAttributes.factsOf(database, it.number())))
+                .toList();
         ofFirst = further.isEmpty()
                 ? Set.of()
                 : Stream.concat(
@@ -38,21 +45,41 @@ final class SchemaOwners {
         return further.isEmpty();
     }
 
+    /** The name that a schema of a further source has there. */
+    Optional<String> atFurtherSource(String schema) {
+        return ownerOf(schema).flatMap(owner -> owner.schemaAtSource(schema));
+    }
+
+    /** Those of the schema's source. */
+    Attributes factsOf(String schema) {
+        return SourceAttributes.factsOf(
+                database, ownerOf(schema).map(SourceScope::number).orElse(0));
+    }
+
+    private Optional<SourceScope> ownerOf(String schema) {
+        return further.stream()
+                .filter(it -> it.schemaAtSource(schema).isPresent())
+                .findAny();
+    }
+
     /**
      * Throws if a relation's schema could be that of two sources, or is not that of the function which names it.
      *
      * @param confinedTo the number of that function's source, or 0 for no such limit
      */
     void require(String schema, String relation, int confinedTo) {
-        Optional<SourceScope> owner = further.stream()
-                .filter(it -> it.schemaAtSource(schema).isPresent())
-                .findAny();
+        Optional<SourceScope> owner = ownerOf(schema);
         if (owner.isPresent() && ofFirst.contains(schema)) {
             throw new PgException(
                             SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
                             "the first source has a schema \"%s\", and the mirror keeps that name for %s"
                                     .formatted(schema, owner.get()))
                     .withHint("Rename the schema, or remove the source and add it under another name.");
+        } else if (owner.filter(undescribed::contains).isPresent()) {
+            throw new PgException(
+                            SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                            "%s is still being described".formatted(owner.get()))
+                    .withHint("Try again in a few seconds.");
         } else if (confinedTo != 0
                 && owner.filter(it -> it.number() == confinedTo).isEmpty()) {
             throw PgException.unsupported(

@@ -46,7 +46,7 @@ public final class Description {
         return first.topic(TOPIC).equals(WHOLE) ? first : first.withTopic(TOPIC, BEGUN);
     }
 
-    private static boolean isWhole(Attributes database) {
+    public static boolean isWhole(Attributes database) {
         return database.get(TOPIC + ".whole")
                 .map(Boolean::parseBoolean)
                 .orElseGet(() -> !database.topic(SourceRole.TOPIC).equals(Attributes.NONE));

@@ -10,6 +10,7 @@ import io.tidewater.table.schema.Attributes;
 import io.tidewater.table.schema.AwaitedNames;
 import io.tidewater.table.schema.ColumnDomain;
 import io.tidewater.table.schema.Comment;
+import io.tidewater.table.schema.Description;
 import io.tidewater.table.schema.ForeignKey;
 import io.tidewater.table.schema.LostLog;
 import io.tidewater.table.schema.OwnedSequence;
@@ -127,7 +128,7 @@ public final class Renaming {
                         .entry(key, value)
                         .flatMap(it -> named(topic, it.getKey(), it.getValue()));
             case LostLog.TOPIC -> named(topic, LostLog.FURTHER + "." + source.number() + "." + key, value);
-            case "collations", "superseded", SkippedPositions.TOPIC ->
+            case "collations", "superseded", Description.TOPIC, SkippedPositions.TOPIC ->
                 Optional.of(Map.entry(SourceAttributes.fact(source.number(), name), value));
             default -> Optional.empty();
         };

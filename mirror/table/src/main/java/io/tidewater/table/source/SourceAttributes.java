@@ -55,7 +55,7 @@ public final class SourceAttributes {
         return source == 0 ? name : FACTS + "." + source + "." + name;
     }
 
-    /** One source's positions, supersession and collations, under the names that the first source has for them. */
+    /** One source's positions, description, supersession and collations, under the names that the first source has for them. */
     public static Attributes factsOf(Attributes database, int source) {
         return source == 0 ? database : database.topic(FACTS + "." + source);
     }

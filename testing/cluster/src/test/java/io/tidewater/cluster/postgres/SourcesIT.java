@@ -20,14 +20,14 @@ import org.junit.jupiter.api.io.TempDir;
 class SourcesIT {
     /** Takes an amount and a label, which differ between the two. */
     private static final String SCHEMA = """
-            CREATE SCHEMA sales;
+            CREATE SCHEMA sales; CREATE EXTENSION citext;
             CREATE TYPE level AS ENUM ('%2$s', 'low', 'high');
             CREATE DOMAIN sales.cents AS int CHECK (VALUE < 100 * %1$d);
             CREATE TABLE accounts (id int PRIMARY KEY, owner text, balance int, level level DEFAULT 'low');
             INSERT INTO accounts SELECT n, (ARRAY['ana', 'bob'])[1 + n %% 2], %1$d FROM generate_series(1, 20) n;
             CREATE TABLE sales.sales (id int PRIMARY KEY, account int REFERENCES accounts, amount sales.cents, levels level[]);
             INSERT INTO sales.sales SELECT n, n, n * %1$d, '{high,%2$s}' FROM generate_series(1, 9) n;
-            CREATE TABLE notes (body text COLLATE "en-x-icu");
+            CREATE TABLE notes (body text COLLATE "en-x-icu", tag citext DEFAULT 'Tag');
             INSERT INTO notes VALUES ('a'), ('B'), ('%2$s');
             CREATE FUNCTION total() RETURNS bigint LANGUAGE sql STABLE AS 'SELECT sum(balance) FROM accounts';
             CREATE FUNCTION sales.sold(who int) RETURNS bigint LANGUAGE sql STABLE
@@ -48,7 +48,7 @@ class SourcesIT {
         "SELECT * FROM %1$s.accounts ORDER BY level, id",
         "SELECT * FROM %2$s.sales ORDER BY id",
         "SELECT * FROM %2$s.report ORDER BY id",
-        "SELECT body FROM %1$s.notes ORDER BY body",
+        "SELECT body FROM %1$s.notes WHERE tag = 'TAG' ORDER BY body",
         "SELECT %1$s.total(), %2$s.sold(3), %1$s.everything(), 5::%2$s.cents, 'low'::%1$s.level"
     };
 
