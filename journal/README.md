@@ -14,7 +14,7 @@ release that they name, so later work may have overtaken them. The [manual](../R
 | Tenants | [Timed runs of the portal](portal-on-one-node.md), [runs](tenant-runs.md), [building them in one pass](one-pass-builds.md), [strays](strays.md), [pricing indexes](index-prices.md), [which pages a node keeps](keeping-pages.md), [slices](slices.md), [hints from written values](written-values.md), [the Java executor](java-executor.md), [its expressions](vector-expressions.md), [its aggregates](aggregates-in-java.md), [a statement's fixed cost](fixed-cost.md), [large tenants](large-tenants.md), [their profile](large-tenants-profile.md), [overload](overload.md), [stalls](stalls.md), [warming up](warming-up.md), [the portal on many nodes](portal-on-many-nodes.md), [owners](tenant-owners.md), [slices at size](slices-at-size.md), [pages and one tail](pages-and-tail.md), [tenants of the full size](tenants-at-full-size.md), [building runs on all nodes](spread-builds.md), [queries across tenants](queries-across-tenants.md), [nodes for analyses](analysis-nodes.md) |
 | Tools | [Catalogs and everyday SQL](tool-catalogs.md), [a PostgreSQL for rare SQL](companion.md), [the mirror's own views](own-views.md), [materialized views](materialized-views.md) |
 | Access | [Roles and privileges](source-access.md), [row security](row-security.md), [the policies that real schemas have](policy-forms.md), [exclusions that fail closed](allow-list.md), [limits and a record](limits-and-record.md) |
-| PostgreSQL | [Reading a slot fast](postgres-slot.md), [following the peak](postgres-peak.md), [sparing the primary](sparing-the-primary.md), [senders in turn](senders-in-turn.md), [beside an open transaction](beside-an-open-transaction.md), [searching without a key](searching-without-a-key.md), [what is installed](postgres-installation.md), [DDL and failovers](postgres-copy-and-ddl.md), [copies, large values and the audit](postgres-copies.md), [standbys and replaced values](copies-and-standbys.md), [one table at a time](one-table-at-a-time.md), [unexplained files](unexplained-files.md), [what hides unseen DDL](hidden-ddl.md), [positions after a restore](skipped-positions.md), [columns that name objects](naming-columns.md), [figures up to 0.4.0](postgres-figures.md) |
+| PostgreSQL | [Reading a slot fast](postgres-slot.md), [following the peak](postgres-peak.md), [sparing the primary](sparing-the-primary.md), [senders in turn](senders-in-turn.md), [beside an open transaction](beside-an-open-transaction.md), [searching without a key](searching-without-a-key.md), [what is installed](postgres-installation.md), [DDL and failovers](postgres-copy-and-ddl.md), [copies, large values and the audit](postgres-copies.md), [standbys and replaced values](copies-and-standbys.md), [one table at a time](one-table-at-a-time.md), [unexplained files](unexplained-files.md), [what hides unseen DDL](hidden-ddl.md), [costs that grew with the schema](many-tables.md), [positions after a restore](skipped-positions.md), [columns that name objects](naming-columns.md), [figures up to 0.4.0](postgres-figures.md) |
 | Consensus | [Old and empty disks](old-and-empty-disks.md), [two processes of one name](replaced-voters.md), [changing the leader](changing-leaders.md), [quorum reads](quorum-reads.md), [snapshots and held log](snapshots-and-held-log.md), [names that survive a power cut](durable-names.md) |
 | Built-in source | [The commit path](source-commit-path.md), [admitting by memory](admitting-by-memory.md), [three nodes of eight cores](source-on-eight-cores.md), [at full size](source-at-full-size.md), [its headroom](source-headroom.md), [large transactions](source-large-transactions.md), [counting pending rows](pending-bound.md) |
 | Built-in store | [Bytes bypass the group](store-bytes.md), [scaling it](store-scaling.md) |

@@ -25,7 +25,7 @@ final class CatalogCheck {
     List<Finding> next(SourceConnection link, NavigableMap<Long, MirroredTable> known) {
         List<Long> present = link.query("""
                 SELECT oid::bigint FROM pg_class WHERE oid > ?::oid AND oid >= 16384 AND relkind IN ('r', 'p', 'm')
-                  AND NOT relispartition AND relpersistence = 'p' ORDER BY oid LIMIT ?""", row -> row.getLong(1), checkedThrough, TABLES_AT_A_TIME);
+                  AND NOT relispartition AND relpersistence = 'p' ORDER BY pg_class.oid LIMIT ?""", row -> row.getLong(1), checkedThrough, TABLES_AT_A_TIME);
         boolean atEnd = present.size() < TABLES_AT_A_TIME;
         Set<Long> oids = new TreeSet<>(present);
         oids.addAll(known.subMap(checkedThrough, false, atEnd ? Long.MAX_VALUE : present.getLast(), true)

@@ -29,7 +29,7 @@ record CatalogPatch(String base, List<MirroredTable> tables, Set<Integer> droppe
                         .filter(Predicate.not(instancesOf(before)::contains))
                         .toList(),
                 Set.copyOf(Sets.difference(byId(before).keySet(), byId(after).keySet())),
-                difference(withoutTables(before), withoutTables(after)));
+                difference(withoutTables(before.apartFrom(after)), withoutTables(after.apartFrom(before))));
     }
 
     /** Its tables, by identity. One that has not changed is the same object in the next catalog. */

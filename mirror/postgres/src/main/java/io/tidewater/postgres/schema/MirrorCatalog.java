@@ -132,6 +132,26 @@ public final class MirrorCatalog {
                     authorship);
         }
 
+        /** Without the entries of its large maps that another has too. */
+        public Stored apartFrom(Stored other) {
+            return new Stored(
+                    nextId,
+                    tables,
+                    AttributeChange.between(other.database, database).set(),
+                    pending,
+                    absentees,
+                    formerNames,
+                    unproven,
+                    apart(files, other.files),
+                    sightings,
+                    new Authorship.Stored(
+                            apart(authorship.authors(), other.authorship.authors()), authorship.changes()));
+        }
+
+        private static <V> Map<Long, V> apart(Map<Long, V> own, Map<Long, V> other) {
+            return Maps.filterEntries(own, entry -> !entry.getValue().equals(other.get(entry.getKey())));
+        }
+
         public boolean isPending(MirroredTable table) {
             return pending.orElseThrow().contains(table.id());
         }
