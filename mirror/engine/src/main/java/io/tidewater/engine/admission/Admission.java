@@ -29,6 +29,7 @@ public final class Admission implements AutoCloseable {
     private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
     private static final int WATCH_MILLIS = 10;
     private static final int MEMORY_WATCH_MILLIS = 50;
+    private static final int OVERLOAD_WATCH_MILLIS = 40;
     private static final int CORES = Runtime.getRuntime().availableProcessors();
 
     /** Those that leave their place in the quick lane while they wait for the store. Each keeps a connection, and its memory. */
@@ -79,7 +80,7 @@ public final class Admission implements AutoCloseable {
                     overload.advance(Math.max(0, now - last.getAndSet(now)) / CORES, longestWait);
                 },
                 0,
-                2 * WATCH_MILLIS,
+                OVERLOAD_WATCH_MILLIS,
                 TimeUnit.MILLISECONDS);
     }
 

@@ -221,7 +221,7 @@ public final class RunningQuery implements Cancellation {
     public void giveWay() {
         check();
         Stint stint = Stint.current();
-        if (stint == null) {
+        if (stint == null || admission == null) {
             return;
         }
         if (stint.isDue()) {
@@ -230,6 +230,9 @@ public final class RunningQuery implements Cancellation {
                 throw new TrialOver();
             }
             stint.report();
+            if (joined().servesDashboards()) {
+                stint.letWakingThreadsPass();
+            }
         }
         awaitCore(stint);
     }

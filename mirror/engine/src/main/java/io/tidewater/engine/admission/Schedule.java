@@ -22,13 +22,15 @@ import org.jspecify.annotations.Nullable;
  *   <li>A user's next seat is the cheapest of the tenant who has the least work in all.
  *   <li>Of the users' next seats, the cheapest goes first, and then that of the user who holds the fewest places.
  *   <li>A seat takes the place of a large one that it outranks, and starts at once. The other stops at the end of its block.
- *   <li>So that nobody starves, a quarter of the places are lent, a tick at a time, to users who have none and to old queries.
+ *   <li>So that nobody starves, an eighth of the places are lent, a tick at a time, to users who have none and to old queries.
  * </ul>
  *
  * There is a place for each core. Small seats may take more, since waking a thread can take longer than their work.
  */
 final class Schedule {
     static final long OLD_NANOS = Duration.ofMillis(250).toNanos();
+
+    private static final int CORES_PER_LOAN = 8;
 
     private static final Comparator<Seat> OLDEST =
             Comparator.<Seat>comparingLong(seat -> seat.arrivalNanos).thenComparingLong(seat -> seat.number);
@@ -76,6 +78,7 @@ final class Schedule {
 
     private long numbers;
     private int seats;
+    private int credit = CORES_PER_LOAN;
 
     /** @param placed is told of each seat that gets a place */
     Schedule(int cores, int smallPlaces, Consumer<Seat> placed) {
@@ -92,7 +95,11 @@ final class Schedule {
         seats++;
         seat.number = numbers++;
         seat.heardNanos = now;
-        change(seat, remainingNanos, true);
+        boolean isFree = turns.isEmpty() && running.size() < cores;
+        change(seat, remainingNanos, !isFree);
+        if (isFree) {
+            place(seat, now);
+        }
         dispatch(now);
     }
 
@@ -128,7 +135,7 @@ final class Schedule {
             makeRoom(null);
             dispatch(now);
         }
-        for (int lent = 0; lent < Math.max(1, cores / 4); lent++) {
+        for (credit = Math.min(credit, CORES_PER_LOAN) + cores; credit >= CORES_PER_LOAN; credit -= CORES_PER_LOAN) {
             Seat guest = neediest(now);
             if (guest == null) {
                 break;

@@ -39,6 +39,14 @@ final class Stint implements AutoCloseable {
         scheduler.update(seat, effort.remainingNanos());
     }
 
+    /** A small query wakes several threads on its way, and the kernel would keep each behind this one for milliseconds. */
+    @SuppressWarnings("ThreadPriorityCheck")
+    void letWakingThreadsPass() {
+        if (seat.hasPlace && effort.remainingNanos() >= Seat.SMALL_NANOS) {
+            Thread.yield();
+        }
+    }
+
     /** Does without a core for a while, and then queues again. */
     <T extends @Nullable Object> T standAside(Supplier<T> wait) {
         close();
