@@ -56,12 +56,14 @@ final class CompanionAsker implements Asker {
     private final QueryRunner runner;
     private final QueryRunner.Standpoint standpoint;
     private final SharedPlaces places;
+    private final long kind;
     private final SourceSchema schema;
     private final SettingsRead settingsRead;
     private final Map<String, PreparedQuery> prepared = new HashMap<>();
     private final Map<String, Runnable> fetchChecks = new HashMap<>();
 
-    CompanionAsker(Client client, QueryRunner runner, QueryRunner.Standpoint standpoint, SharedPlaces places) {
+    CompanionAsker(Client client, QueryRunner runner, QueryRunner.Standpoint standpoint, SharedPlaces places, long kind) {
+        this.kind = kind;
         this.places = places;
         this.client = client;
         this.runner = runner;
@@ -84,6 +86,11 @@ final class CompanionAsker implements Asker {
                                 .catalogRows(meaning.rights(), meaning.path(), false)
                                 .typeDirectory()
                                 .contains("\"" + type.oid() + "\":"));
+    }
+
+    /** Alike for a panel's runs with other values. Describing a statement takes less time than running it. */
+    static long kindOf(String statement, boolean isRun) {
+        return 2L * LITERAL.matcher(statement).replaceAll("").hashCode() + (isRun ? 1 : 0);
     }
 
     @Override
@@ -208,7 +215,7 @@ final class CompanionAsker implements Asker {
 
     @Override
     public <T> T inTurn(Supplier<T> work) {
-        return places.inTurn(runner.tenants().withoutPlan(), this::check, work);
+        return places.inTurn(runner.tenants().withoutPlan(), kind, this::check, work);
     }
 
     @Override

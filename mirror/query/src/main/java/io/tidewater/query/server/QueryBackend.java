@@ -81,7 +81,7 @@ public final class QueryBackend implements Backend, AutoCloseable {
                 new Forwarder(context, peers, asOwner, owners, division, engine, maintained),
                 maintained,
                 new Companion(context),
-                new SharedPlaces(Math.toIntExact(context.get(Settings.COMPANION_STATEMENTS))),
+                new SharedPlaces(Math.toIntExact(context.get(Settings.COMPANION_STATEMENTS)), context.environment()::nanoTime),
                 users,
                 peers,
                 status,
