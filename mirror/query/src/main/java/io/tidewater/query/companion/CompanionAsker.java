@@ -62,7 +62,8 @@ final class CompanionAsker implements Asker {
     private final Map<String, PreparedQuery> prepared = new HashMap<>();
     private final Map<String, Runnable> fetchChecks = new HashMap<>();
 
-    CompanionAsker(Client client, QueryRunner runner, QueryRunner.Standpoint standpoint, SharedPlaces places, long kind) {
+    CompanionAsker(
+            Client client, QueryRunner runner, QueryRunner.Standpoint standpoint, SharedPlaces places, long kind) {
         this.kind = kind;
         this.places = places;
         this.client = client;

@@ -134,7 +134,12 @@ public final class CompanionStatements {
         return runner.atOnePosition(
                 statement,
                 isRead,
-                standpoint -> question.apply(new CompanionAsker(client, runner, standpoint, shared.companionPlaces(), CompanionAsker.kindOf(statement, isRead))));
+                standpoint -> question.apply(new CompanionAsker(
+                        client,
+                        runner,
+                        standpoint,
+                        shared.companionPlaces(),
+                        CompanionAsker.kindOf(statement, isRead))));
     }
 
     private final class Described {

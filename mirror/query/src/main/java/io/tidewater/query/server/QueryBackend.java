@@ -81,7 +81,8 @@ public final class QueryBackend implements Backend, AutoCloseable {
                 new Forwarder(context, peers, asOwner, owners, division, engine, maintained),
                 maintained,
                 new Companion(context),
-                new SharedPlaces(Math.toIntExact(context.get(Settings.COMPANION_STATEMENTS)), context.environment()::nanoTime),
+                new SharedPlaces(
+                        Math.toIntExact(context.get(Settings.COMPANION_STATEMENTS)), context.environment()::nanoTime),
                 users,
                 peers,
                 status,
