@@ -68,7 +68,10 @@ A change to a key must know whether a piece has brought it, or the feed would ha
 Queries waited until every table had been announced. A table that is not published yet already hides its namesakes, so they now wait only for those that the mirror may have had, and the first hundred others.
 A new table was prepared three times and described twice, in a commit of its own. Now one statement does both once, for as many as fit in 100 ms. Surveys share a snapshot, and small tables open together.
 
-MANY
+**The aim of 20,000 tables in a minute is far from met.** 4,000 took 105 s, of which about 45 passed before the first was copied, while the nodes started and capture learned the database's facts. After that, the rate rose from about 28 tables a second to about 65.
+The limit is the one connection that prepares and describes, at 8 ms of the server's time for each table, which the publication's lock makes serial. A minute needs 3 ms, and so SQL that takes many tables at once.
+
+A copied table answered in 0.1 to 0.4 s during the copy. But a node's very first query took 7 s, since its cold thread got a seventh of a core.
 
 ## Holds and feeds
 

@@ -296,8 +296,8 @@ final class Housekeeper implements Copier.Requests, AutoCloseable {
                 var announcer = new Announcer(link, links, table -> lockWait = Optional.of(table));
                 List<Long> later = all ? putOffNewcomers(announcer, Set.copyOf(knownTables)) : List.of();
                 announceRequested(announcer);
-                hasTriedAll = true;
                 if (all) {
+                    hasTriedAll = later.isEmpty();
                     outlastLocks(announcer);
                     if (!later.isEmpty()) {
                         FactWriter.announce(link, Description.TOPIC, Description.LISTING);
@@ -306,6 +306,7 @@ final class Housekeeper implements Copier.Requests, AutoCloseable {
                         unannounced.addAll(some);
                         announceRequested(announcer);
                     }
+                    hasTriedAll = true;
                     outlastLocks(announcer);
                     FactWriter.announce(link, Description.TOPIC, Description.WHOLE);
                     Installation.endListing(link, table -> lockWait = Optional.of(table));

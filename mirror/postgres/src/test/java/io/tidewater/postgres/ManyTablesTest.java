@@ -11,9 +11,11 @@ import io.tidewater.postgres.schema.MirrorCatalog;
 import io.tidewater.postgres.schema.MirroredTable;
 import io.tidewater.scan.snapshot.Snapshot;
 import io.tidewater.table.schema.Comment;
+import io.tidewater.table.schema.Description;
 import io.tidewater.testkit.Eventually;
 import io.tidewater.testkit.Slow;
 import java.io.IOException;
+import java.sql.SQLException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -225,6 +227,38 @@ class ManyTablesTest extends OnEachVersion {
             assertThat(after.getFirst()).isNotEqualTo(before.getFirst());
             return after.getLast().equals(before.getLast());
         });
+    }
+
+    @Test
+    void copiedTablesAreServedWhileAnotherHasYetToJoin() throws SQLException {
+        rig.sql("""
+                DO $$ BEGIN FOR i IN 1..130 LOOP
+                  EXECUTE format('CREATE TABLE t%s (id int %s); INSERT INTO t%1$s VALUES (%1$s)', i, CASE WHEN i % 2 = 0 THEN 'PRIMARY KEY' END);
+                END LOOP; END $$""");
+        rig.install();
+        try (var writer = rig.connect();
+                var open = writer.createStatement()) {
+            open.execute("BEGIN; LOCK t120 IN ROW EXCLUSIVE MODE");
+            rig.startCapture();
+            rig.awaitProblem("Waiting for a lock on public.t120");
+            Eventually.until(
+                    "a commit is published",
+                    () -> Bookmark.newestCursor(rig.config(), rig.store).isPresent());
+            Eventually.until("the others are copied", () -> {
+                Snapshot mirror = rig.published();
+                return mirror.tables().stream()
+                                .filter(table -> MirrorRig.isReadable(mirror, table))
+                                .count()
+                        == 129;
+            });
+            assertThat(Description.isAwaited(rig.config()).test(rig.published().database()))
+                    .isFalse();
+            assertThat(Description.isListing(rig.published().database())).isTrue();
+            open.execute("INSERT INTO t120 VALUES (0); COMMIT");
+        }
+
+        Eventually.until("the first copy is done", () -> rig.report().serving());
+        assertThat(Description.isListing(rig.assertMirrored().database())).isFalse();
     }
 
     private String catalogKey() {
