@@ -4,6 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.postgres.connection.SourceConnection;
 import io.tidewater.postgres.connection.SourceDatabase;
+import io.tidewater.postgres.read.Standby;
+import io.tidewater.postgres.read.StandbyChoice;
+import io.tidewater.postgres.read.VisibleTransactions;
 import io.tidewater.scan.snapshot.Snapshot;
 import io.tidewater.testkit.Eventually;
 import io.tidewater.testkit.Slow;
@@ -61,6 +64,38 @@ class StandbyReadsTest {
     }
 
     /** A later transaction commits first, so the open one lies below the snapshot's end, and a standby does not list it. */
+    @Test
+    void aSnapshotDoesNotTakeAnUnlistedTransactionForSeen() {
+        rig.install();
+        SourceDatabase database = SourceDatabase.of(rig.config());
+        try (var choice = new StandbyChoice(database);
+                SourceConnection open = database.connect()) {
+            Eventually.until("the standby is found", () -> choice.await().isPresent());
+            Standby found = choice.await().orElseThrow();
+            open.run("SET idle_in_transaction_session_timeout = 0; BEGIN");
+            int unfinished = (int) open.number("SELECT pg_current_xact_id()::text::bigint");
+            long beforeLater = rig.endOfLog();
+            int later =
+                    Integer.parseInt(rig.query("SELECT pg_current_xact_id(), pg_logical_emit_message(true, 'test', '')")
+                            .getFirst()
+                            .replaceFirst("[|].*", ""));
+            found.awaitReplay(open.number("SELECT pg_current_wal_lsn() - '0/0'"));
+            SourceConnection link = found.connect();
+            List<VisibleTransactions> taken = new ArrayList<>();
+            Eventually.until("replay stands still", () -> {
+                found.tryExactSnapshot(link).ifPresent(taken::add);
+                return !taken.isEmpty();
+            });
+            VisibleTransactions snapshot = taken.getFirst();
+
+            assertThat(snapshot.running()).isEmpty();
+            assertThat(snapshot.widen(unfinished)).isLessThan(snapshot.firstUnstarted());
+            assertThat(snapshot.sees(unfinished)).isFalse();
+            assertThat(snapshot.sees(unfinished, rig.endOfLog())).isFalse();
+            assertThat(snapshot.sees(later, beforeLater)).isTrue();
+        }
+    }
+
     @Test
     void aTransactionThatIsOpenAcrossAKeylessTablesSnapshotIsNotLost() throws SQLException {
         rig.sql("CREATE TABLE bag AS SELECT generate_series(1, 100) AS id");
