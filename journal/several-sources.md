@@ -47,6 +47,25 @@ The owner of a view or function has no such set. That stops a `SECURITY DEFINER`
 The simulation runs three sources, two capture nodes and apply under faults, adds one source and removes another. A source that is down either fails or hangs. It checks rows and feeds against each source's model, at the ends of batches and inside them.
 The cluster test compares PostgreSQL 15 and 18, with objects of the same names in both, against the mirror.
 
+### A trial under faults
+
+One run on three cores of a machine whose load was 30 to 130, so its times say little. A mirror of 0.5.1 was upgraded, and gained two sources with no new copy: PostgreSQL 18, and a second database on the first's server of version 15.
+Each had pgbench at 60 transactions a second. A reader compared each source's four sums, 1,404 times in all. They always agreed, and no position or source went back.
+
+| fault | what stood still |
+|---|---|
+| The leading capture node killed, and later frozen | All sources, until the standby took over about 8 s later. |
+| One server crashed for 14 s, and then the other | Only its own sources, for about 20 s. `max_staleness` refused only those. |
+| One source's slot dropped, and later its server restored from a backup | That source was copied again. After the restore its feeds refused earlier positions, and the others' did not. |
+| All nodes and both servers restarted | Each source's own positions passed 2^51, and `min_position` went on working for the two that were tried. |
+| In another run, one source past `source.max_pending_rows` | Only that one. |
+
+`verify` found all equal three times, under traffic.
+
+The trial also showed a wrong answer. A further source's `citext` compared as text, because the extension's schema had been renamed off the session's path. It now counts as on the path if its name at the source is.
+
+Not tried: a restored bucket, a failover to a standby, and the rate that one capture node can follow over several sources.
+
 ## Not built
 
 Shards. Exclusions for a further source, so any exclusion refuses one. Bulletins of a further source's access: while its commits are held up, a revocation takes effect when its record lapses. Beginning again from logs that do not fit each other.
