@@ -140,6 +140,7 @@ class AggregatesDifferentialTest {
             true  | SELECT sum(id) FROM (SELECT id FROM readings ORDER BY x, id LIMIT 150) t
             false | SELECT count(*) FROM (SELECT id FROM readings LIMIT 150) t
             false | SELECT count(*) FROM (SELECT DISTINCT ON (small) id FROM readings) t
+            true  | SELECT sum(id) FROM (SELECT DISTINCT ON (small) id FROM readings ORDER BY small, x, id) t
             """)
     void aGroupingTakesItsRowsInBatchesOnlyWhereEachCountsOnce(boolean streams, String query) {
         int before = inBatches.streamedRuns();

@@ -32,7 +32,10 @@ public final class ValueOrder {
 
     /** A long that is ordered and equal as the float is. */
     public static long rank(double number) {
-        long bits = Double.doubleToLongBits(number + 0.0);
+        // Without a branch, so that the compiler can make vector instructions of a loop over it.
+        long raw = Double.doubleToRawLongBits(number + 0.0);
+        long isNaN = (Double.doubleToRawLongBits(Double.POSITIVE_INFINITY) - (raw & Long.MAX_VALUE)) >> 63;
+        long bits = (raw & ~isNaN) | (Double.doubleToRawLongBits(Double.NaN) & isNaN);
         return bits ^ ((bits >> 63) >>> 1);
     }
 

@@ -37,14 +37,14 @@ interface Accumulator {
         } else if (GroupedFunction.findsItsOrder(call)) {
             return Optional.of(() -> new AllRows(function));
         } else if (call.clauses().distinct()) {
-            return Optional.<Supplier<Accumulator>>of(() -> DecidingRows.distinct(function))
+            return Optional.<Supplier<Accumulator>>of(() -> new DistinctRows(function))
                     .filter(_ -> Totals.canKeep(call) && call.order().isEmpty());
         } else if (!call.order().isEmpty()) {
             return Optional.empty();
         }
         return switch (function) {
             case FloatStatistic statistic -> Optional.of(() -> new GrowingStatistic(statistic));
-            case Picking picking -> Optional.of(() -> DecidingRows.picked(picking));
+            case Picking picking -> Optional.of(() -> new BestRows(picking));
             default -> Optional.empty();
         };
     }

@@ -20,17 +20,6 @@ final class CollectedValues {
 
     private CollectedValues() {}
 
-    static int[] firstPresent(List<Vector> inputs, int[] groupOfRow, int groups) {
-        Vector values = inputs.getFirst();
-        int[] picked = GroupedRows.noRowForEach(groups);
-        for (int row = groupOfRow.length - 1; row >= 0; row--) {
-            if (!values.isNull(row)) {
-                picked[groupOfRow[row]] = row;
-            }
-        }
-        return picked;
-    }
-
     static Vector arrays(List<Vector> inputs, int[] groupOfRow, int groups) {
         var grouped = new GroupedRows(groupOfRow, groups, null);
         var results = Appender.of(Representation.BOXED, groups);

@@ -25,9 +25,12 @@ public final class Extreme implements Picking {
     /** What orders the last input, if that is a text in place of its key. */
     private final @Nullable Collation collation;
 
+    private final boolean isOfStrings;
+
     Extreme(Aggregate call, boolean greatest) {
         collation = collationOf(call).orElse(null);
         this.greatest = greatest;
+        isOfStrings = call.type().is(Kind.TEXT) && call.arguments().size() == 1;
         keepsFirst = call.type().is(Kind.BPCHAR);
     }
 
@@ -73,10 +76,21 @@ public final class Extreme implements Picking {
         if (earlier < 0 || later < 0) {
             return Math.max(earlier, later);
         }
-        int order = collation != null && keys instanceof ByteValues texts
-                ? texts.compare(earlier, texts, later, collation)
-                : keys.compare(earlier, keys, later);
-        return (order == 0 ? keepsFirst : (order > 0) == greatest) ? earlier : later;
+        int order = compare(keys, later, keys, earlier);
+        return (order == 0 ? keepsFirst : (order < 0) == greatest) ? earlier : later;
+    }
+
+    @Override
+    public boolean replaces(Vector keys, int row, Vector earlierKeys, int earlier) {
+        int order = compare(keys, row, earlierKeys, earlier);
+        // Equal strings look alike.
+        return order == 0 ? !keepsFirst && !isOfStrings : (order > 0) == greatest;
+    }
+
+    private int compare(Vector keys, int row, Vector others, int other) {
+        return collation != null && keys instanceof ByteValues texts
+                ? texts.compare(row, (ByteValues) others, other, collation)
+                : keys.compare(row, others, other);
     }
 
     private void pickAmongLongs(LongValues keys, int[] groupOfRow, int[] picked) {

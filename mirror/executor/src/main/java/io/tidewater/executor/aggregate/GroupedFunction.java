@@ -34,7 +34,7 @@ public interface GroupedFunction {
             case BIT_AND -> new BitFold(-1, (a, b) -> a & b);
             case BIT_OR -> new BitFold(0, (a, b) -> a | b);
             case BIT_XOR -> new BitFold(0, (a, b) -> a ^ b);
-            case ANY_VALUE -> (Picking) CollectedValues::firstPresent;
+            case ANY_VALUE -> new AnyValue();
             case LIST -> CollectedValues::arrays;
             case STRING_AGG -> CollectedValues::joinedTexts;
             case PERCENTILE_CONT, PERCENTILE_DISC -> new Percentile(call);

@@ -26,8 +26,11 @@ final class LongExtremes implements Accumulator {
     /** {@link Bits} of the groups that have no value. */
     private long[] lacking = {};
 
+    /** While every group has had a value that is its own rank, only the ranks are kept. It is then their number, and otherwise -1. */
+    private int filled;
+
     private int scale = -1;
-    private @Nullable DecidingRows others;
+    private @Nullable BestRows others;
 
     LongExtremes(Extreme function, Representation representation) {
         this.function = function;
@@ -40,6 +43,7 @@ final class LongExtremes implements Accumulator {
         if (!(inputs.getFirst() instanceof LongValues values)
                 || values.shownScales() != null
                 || (scale >= 0 && values.scale() != scale)) {
+            settle();
             others().add(inputs, groups);
             return;
         }
@@ -47,8 +51,19 @@ final class LongExtremes implements Accumulator {
         reserve(groups.count);
         int[] groupOfRow = groups.ofRows;
         long[] best = bestRanks;
-        for (int row = 0; row < groups.size; row++) {
-            long rank = values.rank(row) ^ reversal;
+        long[] ranks = values.ranks();
+        if (representation != Representation.FLOAT && values.nulls() == null && groups.fillsNewGroups && filled >= 0) {
+            // Children repeat their parent's value, so a branch would often be mispredicted.
+            long flip = reversal;
+            for (int row = 0, size = groups.size; row < size; row++) {
+                best[groupOfRow[row]] = Math.min(best[groupOfRow[row]], ranks[row] ^ flip);
+            }
+            filled = groups.count;
+            return;
+        }
+        settle();
+        for (int row = 0, size = groups.size; row < size; row++) {
+            long rank = ranks[row] ^ reversal;
             int group = groupOfRow[row];
             if (rank <= best[group] && !values.isNull(row)) {
                 best[group] = rank;
@@ -58,9 +73,17 @@ final class LongExtremes implements Accumulator {
         }
     }
 
-    private DecidingRows others() {
+    private void settle() {
+        for (int group = 0; group < filled; group++) {
+            bestValues[group] = bestRanks[group] ^ reversal;
+            lacking[group >>> 6] &= ~(1L << group);
+        }
+        filled = -1;
+    }
+
+    private BestRows others() {
         if (others == null) {
-            others = DecidingRows.picked(function);
+            others = new BestRows(function);
         }
         return others;
     }
@@ -94,6 +117,7 @@ final class LongExtremes implements Accumulator {
 
     @Override
     public Vector results(int groups) {
+        settle();
         reserve(groups);
         long[] nulls = Bits.nextSet(lacking, 0, groups) < groups ? Bits.take(lacking, Selections.all(groups)) : null;
         Vector longs = representation == Representation.DECIMAL

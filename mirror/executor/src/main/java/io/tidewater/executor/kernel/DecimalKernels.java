@@ -107,6 +107,12 @@ final class DecimalKernels {
     }
 
     static LongValues round(LongValues values, long wantedScale, RoundingMode mode) {
+        if (wantedScale < 0) {
+            long whole = Unscaled.powerOfTen(checkedScale(-wantedScale));
+            long step = Unscaled.powerOfTen(checkedScale(values.scale() - wantedScale));
+            long[] rounded = Loops.map(values, each -> Math.multiplyExact(divide(each, step, mode), whole));
+            return LongValues.decimals(values.size(), rounded, values.nulls(), 0, null);
+        }
         int scale = checkedScale(wantedScale);
         long unit = Unscaled.powerOfTen(Math.abs(scale - values.scale()));
         long[] digits = unit == 1

@@ -26,21 +26,24 @@ final class OrderKernels {
                     && right instanceof LongValues second
                     && first.scale() == second.scale()) {
                 if (second.size() == 1) {
-                    return byLimit(comparison, ranks(first), ranks(second)[0], in.size());
+                    return byLimit(comparison, first.ranks(), second.ranks()[0], in.size());
                 }
                 return first.size() == 1
-                        ? byLimit(comparison.mirrored(), ranks(second), ranks(first)[0], in.size())
-                        : ofLongs(comparison, ranks(first), ranks(second), in.size());
+                        ? byLimit(comparison.mirrored(), second.ranks(), first.ranks()[0], in.size())
+                        : ofLongs(comparison, first.ranks(), second.ranks(), in.size());
             } else if (left instanceof ByteValues texts && right.size() == 1) {
                 return ofBytes(comparison, texts, (ByteValues) right);
             } else if (right instanceof ByteValues texts && left.size() == 1) {
                 return ofBytes(comparison.mirrored(), texts, (ByteValues) left);
             }
             long[] nulls = in.nulls();
+            int leftMask = Operands.mask(left);
+            int rightMask = Operands.mask(right);
             return Selections.where(
                     row -> (nulls == null || !Bits.get(nulls, row))
-                            && comparison.holds(
-                                    left.compare(row & Operands.mask(left), right, row & Operands.mask(right))),
+                            && (comparison.needsOrder()
+                                    ? comparison.holds(left.compare(row & leftMask, right, row & rightMask))
+                                    : left.equal(row & leftMask, right, row & rightMask) == comparison.holds(0)),
                     in.size());
         };
     }
@@ -54,12 +57,6 @@ final class OrderKernels {
         } catch (ArithmeticException _) {
             return values;
         }
-    }
-
-    private static long[] ranks(LongValues values) {
-        return values.representation() == Representation.FLOAT
-                ? Loops.map(values, bits -> ValueOrder.rank(Double.longBitsToDouble(bits)))
-                : values.values();
     }
 
     private static int[] ofLongs(Comparison comparison, long[] lefts, long[] rights, int size) {

@@ -1,5 +1,8 @@
 package io.tidewater.executor.key;
 
+import io.tidewater.executor.vector.Selections;
+import io.tidewater.executor.vector.LongValues;
+import io.tidewater.table.vector.BulkLoops;
 import io.tidewater.executor.vector.Arena;
 import io.tidewater.executor.vector.Representation;
 import io.tidewater.executor.vector.StateCodec;
@@ -17,6 +20,8 @@ public final class DistinctValues {
 
     private static final int FREE_BITS = 1 << 16;
     private static final int MOST_BITS = 1 << 28;
+
+    private static final int WORD_SHIFT = 6;
 
     private interface PairAction {
         void accept(int value, int group);
@@ -37,9 +42,35 @@ public final class DistinctValues {
 
     /** @param groups how many there are so far */
     public void add(Vector added, int[] groupOfRow, int groups) {
-        int[] numbers = Arena.atLeastInts(added.size());
-        values.add(added, numbers);
-        add(numbers, groupOfRow, added.size(), groups);
+        int[] firsts = Arena.atLeastInts(added.size());
+        int count = findStretches(added, groupOfRow, groups, firsts);
+        int[] numbers = Arena.atLeastInts(count);
+        boolean all = count == added.size();
+        values.add(all ? added : added.take(firsts, count), numbers);
+        add(numbers, all ? groupOfRow : Selections.compose(groupOfRow, firsts, count), count, groups);
+    }
+
+    /** Counts the rows that differ from the one before, and lists them unless they are all. Children repeat their parent's values. */
+    private static int findStretches(Vector added, int[] groupOfRow, int groups, int[] firsts) {
+        int size = added.size();
+        if (size <= Long.SIZE
+                || !(added instanceof LongValues longs)
+                || longs.nulls() != null
+                || Long.bitCount(BulkLoops.best().breaks(longs.values(), 1, Long.SIZE, 0)) > Long.SIZE / 2) {
+            return size;
+        }
+        firsts[0] = 0;
+        int count = 1;
+        for (int row = 1; row < size; row += Long.SIZE) {
+            int some = Math.min(Long.SIZE, size - row);
+            long breaks = BulkLoops.best().breaks(longs.values(), row, some, 0);
+            for (int i = 0; groups > 1 && i < some; i++) {
+                int change = groupOfRow[row + i] ^ groupOfRow[row + i - 1];
+                breaks |= (long) ((change | -change) >>> 31) << i;
+            }
+            count = BulkLoops.best().rowsOf(breaks, row, firsts, count);
+        }
+        return count;
     }
 
     private void add(int[] numbers, int[] groupOfRow, int size, int groups) {
@@ -106,6 +137,15 @@ public final class DistinctValues {
     public void addAll(DistinctValues other, int[] groupOf, int groups) {
         int[] numberOf = new int[other.values.count()];
         values.add(other.values.values(), numberOf);
+        if (listed == null && other.listed == null && groups <= Long.SIZE && other.shift <= WORD_SHIFT) {
+            rows += other.rows;
+            add(numberOf, groupOf, 0, groups);
+            if (listed == null) {
+                addBits(other, numberOf, groupOf);
+                return;
+            }
+            rows -= other.rows;
+        }
         int[][] pairs = other.pairs();
         for (int pair = 0; pair < pairs[0].length; pair++) {
             pairs[0][pair] = numberOf[pairs[0][pair]];
@@ -113,6 +153,26 @@ public final class DistinctValues {
         }
         rows += other.rows - pairs[0].length;
         add(pairs[0], pairs[1], pairs[0].length, groups);
+    }
+
+    /** Each value's groups lie within a word on both sides, and are renumbered eight at a time. */
+    private void addBits(DistinctValues other, int[] numberOf, int[] groupOf) {
+        int width = 1 << other.shift;
+        long[] ofBytes = new long[Math.ceilDiv(width, Byte.SIZE) << Byte.SIZE];
+        for (int at = 0; at < ofBytes.length; at++) {
+            int group = (at >>> Byte.SIZE) * Byte.SIZE + Integer.numberOfTrailingZeros(at & 0xff);
+            ofBytes[at] = (at & 0xff) == 0 || group >= groupOf.length ? 0 : ofBytes[at & (at - 1)] | (1L << groupOf[group]);
+        }
+        for (int value = 0; value < numberOf.length; value++) {
+            int from = value << other.shift;
+            long theirs = (other.bits[from >>> WORD_SHIFT] >>> from) & (-1L >>> -width);
+            long ours = 0;
+            for (int table = 0; table < ofBytes.length; table += 1 << Byte.SIZE, theirs >>>= Byte.SIZE) {
+                ours |= ofBytes[table + (int) (theirs & 0xff)];
+            }
+            int to = numberOf[value] << shift;
+            bits[to >>> WORD_SHIFT] |= ours << to;
+        }
     }
 
     public void writeTo(ByteOutput out) {

@@ -90,7 +90,11 @@ record Arrange(
         return new RowOrder(order, index -> keys.get(index).evaluate(rows, run));
     }
 
-    private RowSet firstOfEachGroup(RowSet rows, QueryRun run) {
+    Arrange reading(Operator other) {
+        return new Arrange(other, distinctOn, order, keys, limit, offset, correlated);
+    }
+
+    RowSet firstOfEachGroup(RowSet rows, QueryRun run) {
         List<Vector> values = rows.ownerKeys();
         values.addAll(Formula.evaluate(distinctOn, rows, run));
         Groups groups = Groups.of(values, rows.size());

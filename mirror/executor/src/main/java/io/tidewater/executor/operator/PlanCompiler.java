@@ -432,17 +432,16 @@ final class PlanCompiler {
                 throw new NotCompilable("a limit that reads an outer row");
             }
             List<Formula> keys = formulas(values.subList(outputs.size(), values.size()));
-            if (rows.equals(joined)) {
-                rows = topRows(select, rows, values, keys);
-            }
-            rows = new Arrange(
-                    rows,
+            boolean mayFold = rows.equals(joined) && isOutermost() && !correlated && !order.isEmpty();
+            var arranged = new Arrange(
+                    mayFold ? topRows(select, rows, values, keys) : rows,
                     keys.subList(order.size(), keys.size()),
                     order,
                     keys.subList(0, order.size()),
                     count(arrangement.limit(), Long.MAX_VALUE),
                     count(arrangement.offset(), 0),
                     correlated);
+            rows = mayFold && !arrangement.distinctOn().isEmpty() ? firstOfEach(select, arranged, values) : arranged;
         }
         return new Project(
                 rows,
@@ -461,10 +460,7 @@ final class PlanCompiler {
     private Operator topRows(Plan.Select select, Operator rows, List<Expr> values, List<Formula> keys) {
         Plan.Arrangement cut = select.arrangement();
         List<SortKey> order = UsedSlots.orderOf(select);
-        if (!isOutermost()
-                || isCorrelated(select)
-                || order.isEmpty()
-                || !cut.distinctOn().isEmpty()
+        if (!cut.distinctOn().isEmpty()
                 || cut.limit().isNull()
                 || !cut.limit().isKnownEarly()
                 || !cut.offset().isKnownEarly()) {
@@ -484,6 +480,13 @@ final class PlanCompiler {
                 run -> LongMath.saturatedAdd(limit.applyAsLong(run), offset.applyAsLong(run)));
         sites.add(new Streams.Site(select, select.from(), top, false));
         return top;
+    }
+
+    /** The same for DISTINCT ON. */
+    private Operator firstOfEach(Plan.Select select, Arrange arranged, List<Expr> values) {
+        var firsts = new FirstOfEach(arranged, facts.of(values).outer().toArray(Slot[]::new));
+        sites.add(new Streams.Site(select, select.from(), firsts, false));
+        return arranged.reading(firsts);
     }
 
     private ToLongFunction<QueryRun> count(Expr rows, long ifNull) {

@@ -53,20 +53,15 @@ record TopRows(
         return new RowOrder(order, index -> keys.get(index).evaluate(rows, run));
     }
 
-    private final class Best implements Partial {
+    private final class Best extends CopiedRows {
         private final int wanted;
-        private Appender[] columns = emptyColumns();
-        private int size;
 
         /** The comparable keys of the last row that is wanted, once so many have been met. */
         private List<Vector> bound = List.of();
 
         Best(int wanted) {
+            super(slots);
             this.wanted = wanted;
-        }
-
-        private Appender[] emptyColumns() {
-            return Arrays.stream(slots).map(slot -> Appender.of(slot.type(), 0)).toArray(Appender[]::new);
         }
 
         @Override
@@ -75,14 +70,18 @@ record TopRows(
             run.examine(rows.size());
             rows = bound.isEmpty() || rows.isEmpty() ? rows : rows.keep(beforeBound(rows, 0, run));
             append(wanted <= rows.size() / FEW ? rows.keep(orderOf(rows, run).contenders(rows.size(), wanted)) : rows);
-            if (size >= (bound.isEmpty() && comparable > 0 ? wanted : 2 * wanted)) {
+            if (size() >= (bound.isEmpty() && comparable > 0 ? wanted : 2 * wanted)) {
                 dropBeaten(run);
             }
         }
 
         /** In ascending order, the rows that the keys from one on do not put at or behind the bound. */
         private int[] beforeBound(RowSet rows, int key, QueryRun run) {
-            int[] verdicts = compareWithBound(keys.get(key).evaluate(rows, run), key);
+            Vector values = keys.get(key).evaluate(rows, run);
+            if (allAreBehind(values, key)) {
+                return Selections.none();
+            }
+            int[] verdicts = compareWithBound(values, key);
             int[] kept = Selections.whereAtMost(verdicts, key + 1 == keys.size() ? -1 : 0);
             if (kept.length == 0 || key + 1 == comparable) {
                 return kept;
@@ -95,6 +94,23 @@ record TopRows(
                 verdicts[row] = -1;
             }
             return Selections.whereAtMost(verdicts, -1);
+        }
+
+        /** As they are in most blocks. False if that is not quickly seen. */
+        private boolean allAreBehind(Vector values, int key) {
+            if (!(values instanceof LongValues longs && bound.get(key) instanceof LongValues last)
+                    || longs.scale() != last.scale()
+                    || longs.nulls() != null
+                    || last.isNull(0)) {
+                return false;
+            }
+            long reversal = order.get(key).descending() ? -1 : 0;
+            long[] ranks = longs.ranks();
+            long first = Long.MAX_VALUE;
+            for (int row = 0, size = longs.size(); row < size; row++) {
+                first = Math.min(first, ranks[row] ^ reversal);
+            }
+            return first > (last.rank(0) ^ reversal);
         }
 
         /** For each row -1, 0 or 1. */
@@ -121,71 +137,21 @@ record TopRows(
             return verdicts;
         }
 
-        private void append(RowSet rows) {
-            for (int i = 0; !rows.isEmpty() && i < slots.length; i++) {
-                columns[i].addAll(rows.column(slots[i]));
+        @Override
+        void dropBeaten(QueryRun run) {
+            if (size() < wanted) {
+                return;
             }
-            size += rows.size();
-        }
-
-        private void dropBeaten(QueryRun run) {
             RowSet all = rows(run);
-            run.examine(size);
-            RowSet best = all.take(Selections.first(orderOf(all, run).sorted(size), wanted));
-            columns = emptyColumns();
-            size = 0;
-            append(best);
+            run.examine(size());
+            RowSet best = all.take(Selections.first(orderOf(all, run).sorted(size()), wanted));
+            replaceBy(best);
             bound = new ArrayList<>();
             for (Vector key : Formula.evaluate(keys.subList(0, comparable), best.take(new int[] {wanted - 1}), run)) {
                 Appender copy = Appender.of(key.representation(), 1);
                 copy.add(key, 0);
                 bound.add(copy.vector());
             }
-        }
-
-        @Override
-        public Partial merged(Partial other, QueryRun run) {
-            append(other.rows(run));
-            return this;
-        }
-
-        @Override
-        public void writeTo(ByteOutput out, Set<Slot> apart, QueryRun run) {
-            if (size > wanted) {
-                dropBeaten(run);
-            }
-            out.writeVarLong(size);
-            StateCodec.writeVectors(
-                    out, Arrays.stream(columns).map(Appender::vector).toList());
-        }
-
-        @Override
-        public void mergeFrom(ByteInput in, QueryRun run) {
-            append(RowSet.of(in.readVarInt(), slots, StateCodec.readVectors(in).toArray(Vector[]::new)));
-        }
-
-        @Override
-        public RowSet rows(QueryRun run) {
-            return size == 0
-                    ? RowSet.EMPTY
-                    : RowSet.of(
-                            size,
-                            slots,
-                            Arrays.stream(columns).map(Appender::vector).toArray(Vector[]::new));
-        }
-
-        @Override
-        public int size() {
-            return size;
-        }
-
-        @Override
-        public long retainedBytes() {
-            long bytes = 0;
-            for (Appender column : columns) {
-                bytes += column.retainedBytes();
-            }
-            return bytes;
         }
     }
 }

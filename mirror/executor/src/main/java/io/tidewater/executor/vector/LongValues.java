@@ -86,6 +86,19 @@ public final class LongValues extends Vector {
         return representation == Representation.FLOAT ? ValueOrder.rank(getDouble(row)) : values[row];
     }
 
+    /** The {@link #rank} of each row, in an array that may be longer and must not be written to. */
+    public long[] ranks() {
+        if (representation != Representation.FLOAT) {
+            return values;
+        }
+        long[] bits = values;
+        long[] ranks = Arena.longs(size);
+        for (int row = 0, count = size; row < count; row++) {
+            ranks[row] = ValueOrder.rank(Double.longBitsToDouble(bits[row]));
+        }
+        return ranks;
+    }
+
     @Override
     public @Nullable Object get(int row) {
         if (isNull(row)) {

@@ -1,5 +1,6 @@
 package io.tidewater.executor.vector;
 
+import io.tidewater.table.vector.BulkLoops;
 import io.tidewater.table.vector.Bits;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
@@ -102,9 +103,9 @@ public final class Selections {
         }
         int[] rows = Arena.atLeastInts(size);
         int count = 0;
-        for (int row = 0; row < size; row++) {
-            rows[count] = row;
-            count += ((int) values[row] ^ unwanted) & 1;
+        for (int row = 0; row < size; row += Long.SIZE) {
+            long bits = BulkLoops.best().within(values, row, Math.min(Long.SIZE, size - row), 1 - unwanted, 0);
+            count = BulkLoops.best().rowsOf(bits, row, rows, count);
         }
         return without(first(rows, count), booleans.nulls);
     }

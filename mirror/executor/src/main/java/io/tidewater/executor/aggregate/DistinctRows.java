@@ -7,44 +7,27 @@ import io.tidewater.table.codec.ByteOutput;
 import java.util.Arrays;
 import java.util.List;
 
-/** Keeps only the rows that can still show in a call's result: the best of each group, or one for each distinct value. */
-final class DecidingRows implements Accumulator {
+/** For a call with DISTINCT, one row for each value in each group. */
+final class DistinctRows implements Accumulator {
     private static final int FEW_ROWS = 1024;
 
-    private interface Choice {
-        int[] rows(List<Vector> inputs, int[] groupOfRow, int groups);
-    }
-
     private final GroupedFunction function;
-    private final Choice choice;
     private KeptRows kept = new KeptRows();
     private int lastChosen;
 
-    private DecidingRows(GroupedFunction function, Choice choice) {
+    DistinctRows(GroupedFunction function) {
         this.function = function;
-        this.choice = choice;
     }
 
-    static DecidingRows picked(Picking function) {
-        return new DecidingRows(
-                function,
-                (inputs, groupOfRow, groups) -> Arrays.stream(function.pick(inputs, groupOfRow, groups))
-                        .filter(row -> row >= 0)
-                        .toArray());
-    }
-
-    static DecidingRows distinct(GroupedFunction function) {
-        return new DecidingRows(
-                function,
-                (inputs, groupOfRow, groups) -> GroupedRows.byValue(groupOfRow, groups, inputs.getFirst())
-                        .firstRows());
+    private static int[] firstOfEach(List<Vector> inputs, int[] groupOfRow, int groups) {
+        return GroupedRows.byValue(groupOfRow, groups, inputs.getFirst()).firstRows();
     }
 
     @Override
     public void add(List<Vector> inputs, BatchGroups groups) {
         // Numbered anew, so that a batch costs nothing for the groups that it lacks.
         Groups own = Groups.of(List.of(GroupedRows.asKey(groups.exactly())), groups.size);
-        int[] rows = choice.rows(inputs, own.ofRows(), own.count());
+        int[] rows = firstOfEach(inputs, own.ofRows(), own.count());
         lastChosen = Math.max(lastChosen, rows.length);
         kept.add(inputs, rows, groups.ofRows);
         if (kept.size() > 2 * lastChosen + Math.max(FEW_ROWS, groups.count)) {
@@ -54,7 +37,7 @@ final class DecidingRows implements Accumulator {
 
     @Override
     public void merge(Accumulator other, int[] groupOf, int groups) {
-        kept.addAll(((DecidingRows) other).kept, groupOf);
+        kept.addAll(((DistinctRows) other).kept, groupOf);
         chooseAgain(groups);
     }
 
@@ -62,7 +45,7 @@ final class DecidingRows implements Accumulator {
         List<Vector> inputs = kept.inputs();
         int[] groupOfRow = kept.groupOfRow();
         kept = new KeptRows();
-        kept.add(inputs, choice.rows(inputs, groupOfRow, groups), groupOfRow);
+        kept.add(inputs, firstOfEach(inputs, groupOfRow, groups), groupOfRow);
         lastChosen = kept.size();
     }
 
