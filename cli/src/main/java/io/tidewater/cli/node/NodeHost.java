@@ -18,6 +18,7 @@ import io.tidewater.objects.CreateRace;
 import io.tidewater.objects.S3ObjectStore;
 import io.tidewater.objects.StoreException;
 import io.tidewater.table.source.SourceScope;
+import io.tidewater.table.vector.BulkLoops;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -90,6 +91,10 @@ public final class NodeHost {
         NodeFolder.claim(context.self());
         if (context.config().nodes(Role.STORE).isEmpty() && context.self().role() != Role.QUERY) {
             host.testStore(context);
+        }
+        if (context.self().role() == Role.QUERY) {
+            // Once queries come, the compiler is busy for minutes.
+            Thread.ofPlatform().name("warm-loops").daemon().start(BulkLoops.best()::warmUp);
         }
         Node node = Roles.start(context, host.store);
         host.node = node;

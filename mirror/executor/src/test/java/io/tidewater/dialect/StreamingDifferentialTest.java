@@ -143,8 +143,15 @@ class StreamingDifferentialTest {
 
     @Test
     void theFirstRowOfEachGroupIsThatOfPostgres() {
-        assertStreamedAlike(drawn(QUERIES / 3, random -> "SELECT DISTINCT ON (1) %s, %s, c.id, k.id %s ORDER BY 1, 2 %s, 3, 4 %s"
-                .formatted(pick(random, VALUES), pick(random, VALUES), from(random), pick(random, "ASC; DESC"), pick(random, "; LIMIT 9"))));
+        assertStreamedAlike(drawn(
+                QUERIES / 3,
+                random -> "SELECT DISTINCT ON (1) %s, %s, c.id, k.id %s ORDER BY 1, 2 %s, 3, 4 %s"
+                        .formatted(
+                                pick(random, VALUES),
+                                pick(random, VALUES),
+                                from(random),
+                                pick(random, "ASC; DESC"),
+                                pick(random, "; LIMIT 9"))));
     }
 
     @Test

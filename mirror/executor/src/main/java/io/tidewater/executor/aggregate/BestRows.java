@@ -73,8 +73,11 @@ final class BestRows implements Accumulator {
     /** Null if it has none, or forgetting the last dictionary's would cost more than they save. */
     @SuppressWarnings("ReferenceEquality") // A dictionary is known by its identity.
     private int @Nullable [] codesOf(Vector keys, BatchGroups groups) {
-        Codes codes = function instanceof Extreme && keys instanceof ByteValues strings ? strings.dictionaryCodes() : null;
-        if (codes != null && codes.dictionary() != dictionary && (dictionary == null || groups.count <= GROUPS_PER_ROW * groups.size)) {
+        Codes codes =
+                function instanceof Extreme && keys instanceof ByteValues strings ? strings.dictionaryCodes() : null;
+        if (codes != null
+                && codes.dictionary() != dictionary
+                && (dictionary == null || groups.count <= GROUPS_PER_ROW * groups.size)) {
             Arrays.fill(lastCodes, 0);
             dictionary = codes.dictionary();
         }

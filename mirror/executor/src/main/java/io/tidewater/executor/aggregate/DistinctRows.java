@@ -4,7 +4,6 @@ import io.tidewater.executor.key.Groups;
 import io.tidewater.executor.vector.Vector;
 import io.tidewater.table.codec.ByteInput;
 import io.tidewater.table.codec.ByteOutput;
-import java.util.Arrays;
 import java.util.List;
 
 /** For a call with DISTINCT, one row for each value in each group. */

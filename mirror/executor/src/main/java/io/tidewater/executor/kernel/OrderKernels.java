@@ -1,7 +1,6 @@
 package io.tidewater.executor.kernel;
 
 import io.tidewater.dialect.plan.Comparison;
-import io.tidewater.dialect.value.ValueOrder;
 import io.tidewater.executor.vector.Arena;
 import io.tidewater.executor.vector.ByteValues;
 import io.tidewater.executor.vector.LongValues;

@@ -1,15 +1,15 @@
 package io.tidewater.executor.key;
 
-import io.tidewater.executor.vector.Selections;
-import io.tidewater.executor.vector.LongValues;
-import io.tidewater.table.vector.BulkLoops;
 import io.tidewater.executor.vector.Arena;
+import io.tidewater.executor.vector.LongValues;
 import io.tidewater.executor.vector.Representation;
+import io.tidewater.executor.vector.Selections;
 import io.tidewater.executor.vector.StateCodec;
 import io.tidewater.executor.vector.Vector;
 import io.tidewater.table.codec.ByteInput;
 import io.tidewater.table.codec.ByteOutput;
 import io.tidewater.table.vector.Bits;
+import io.tidewater.table.vector.BulkLoops;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -161,7 +161,8 @@ public final class DistinctValues {
         long[] ofBytes = new long[Math.ceilDiv(width, Byte.SIZE) << Byte.SIZE];
         for (int at = 0; at < ofBytes.length; at++) {
             int group = (at >>> Byte.SIZE) * Byte.SIZE + Integer.numberOfTrailingZeros(at & 0xff);
-            ofBytes[at] = (at & 0xff) == 0 || group >= groupOf.length ? 0 : ofBytes[at & (at - 1)] | (1L << groupOf[group]);
+            ofBytes[at] =
+                    (at & 0xff) == 0 || group >= groupOf.length ? 0 : ofBytes[at & (at - 1)] | (1L << groupOf[group]);
         }
         for (int value = 0; value < numberOf.length; value++) {
             int from = value << other.shift;

@@ -150,10 +150,8 @@ final class LongNumbering {
     }
 
     private int numberOf(long key, long[] keys) {
-        int mask = places.length - 1;
-        int home = spacing.home(key);
         for (int step = 0, number;
-                step <= spacing.mostSteps() && (number = places[(home + step) & mask] - 1) >= 0;
+                step <= spacing.mostSteps() && (number = places[spacing.place(key, step)] - 1) >= 0;
                 step++) {
             if (keys[number] == key) {
                 return number;
@@ -164,13 +162,11 @@ final class LongNumbering {
 
     /** Returns false if the keys now crowd. */
     private boolean place(int number, long[] keys) {
-        int mask = places.length - 1;
-        int home = spacing.home(keys[number]);
         int step = 0;
-        while (places[(home + step) & mask] != 0) {
+        while (places[spacing.place(keys[number], step)] != 0) {
             step++;
         }
-        places[(home + step) & mask] = number + 1;
+        places[spacing.place(keys[number], step)] = number + 1;
         return spacing.note(step);
     }
 

@@ -7,14 +7,9 @@ import io.tidewater.executor.vector.Appender;
 import io.tidewater.executor.vector.Arena;
 import io.tidewater.executor.vector.LongValues;
 import io.tidewater.executor.vector.Selections;
-import io.tidewater.executor.vector.StateCodec;
 import io.tidewater.executor.vector.Vector;
-import io.tidewater.table.codec.ByteInput;
-import io.tidewater.table.codec.ByteOutput;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
-import java.util.Set;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 

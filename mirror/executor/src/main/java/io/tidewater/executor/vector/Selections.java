@@ -1,7 +1,7 @@
 package io.tidewater.executor.vector;
 
-import io.tidewater.table.vector.BulkLoops;
 import io.tidewater.table.vector.Bits;
+import io.tidewater.table.vector.BulkLoops;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 

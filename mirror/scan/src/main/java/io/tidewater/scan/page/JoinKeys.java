@@ -77,16 +77,14 @@ public final class JoinKeys {
             resize(2 * size);
         }
         long code = Codes.of(vector, row);
-        int slot = slotOf(code, vector, row);
-        if (slots[slot] == 0) {
+        if (numberOf(code, vector, row, size) < 0) {
             if (vector instanceof BytesVector strings) {
                 addBytes(strings, row);
             }
             codes[size++] = code;
-            slots[slot] = size;
             least = Math.min(least, code);
             greatest = Math.max(greatest, code);
-            if (!spacing.note((slot - spacing.home(code)) & (slots.length - 1))) {
+            if (!place(size - 1)) {
                 // The first keys may have come from all over their range.
                 arrange(crowdings++ == 0 ? greatest - least : 0);
             }
@@ -115,9 +113,9 @@ public final class JoinKeys {
         if (guess < size && codes[guess] == code && hasBytes(guess, vector, row)) {
             return guess;
         }
-        int mask = slots.length - 1;
-        int home = spacing.home(code);
-        for (int step = 0, key; step <= spacing.mostSteps() && (key = slots[(home + step) & mask] - 1) >= 0; step++) {
+        for (int step = 0, key;
+                step <= spacing.mostSteps() && (key = slots[spacing.place(code, step)] - 1) >= 0;
+                step++) {
             if (codes[key] == code && hasBytes(key, vector, row)) {
                 return key;
             }
@@ -180,17 +178,6 @@ public final class JoinKeys {
                 : new BytesVector(data, Arrays.copyOf(offsets, size + 1), null, null);
     }
 
-    /** The slot that has the value, or the free one where it belongs. */
-    private int slotOf(long code, @Nullable ColumnVector vector, int row) {
-        int slot = spacing.home(code);
-        for (int key; (key = slots[slot]) != 0; slot = (slot + 1) & (slots.length - 1)) {
-            if (codes[key - 1] == code && hasBytes(key - 1, vector, row)) {
-                break;
-            }
-        }
-        return slot;
-    }
-
     /** True for numbers, which their codes tell apart. */
     private boolean hasBytes(int key, @Nullable ColumnVector vector, int row) {
         if (!(vector instanceof BytesVector strings)) {
@@ -215,18 +202,21 @@ public final class JoinKeys {
     private void arrange(long span) {
         slots = new int[4 * Integer.highestOneBit(codes.length - 1)];
         spacing.reset(slots.length, span);
-        int mask = slots.length - 1;
         for (int key = 0; key < size; key++) {
-            int home = spacing.home(codes[key]);
-            int step = 0;
-            while (slots[(home + step) & mask] != 0) {
-                step++;
-            }
-            slots[(home + step) & mask] = key + 1;
-            if (!spacing.note(step)) {
+            if (!place(key)) {
                 arrange(0);
                 return;
             }
         }
+    }
+
+    /** Returns false if the keys now crowd. */
+    private boolean place(int key) {
+        int step = 0;
+        while (slots[spacing.place(codes[key], step)] != 0) {
+            step++;
+        }
+        slots[spacing.place(codes[key], step)] = key + 1;
+        return spacing.note(step);
     }
 }

@@ -31,6 +31,9 @@ public sealed class BulkLoops permits WideLoops {
                 .equals("4");
     }
 
+    /** Returns once its loops have been compiled, or it has given up waiting for that. */
+    public void warmUp() {}
+
     /** Unpacks the first of so many fields of one width, each plus the base. Returns how many, and leaves the rest to the caller. */
     public int unpack(byte[] bytes, int start, int width, long base, int count, long[] into, int at) {
         return 0;

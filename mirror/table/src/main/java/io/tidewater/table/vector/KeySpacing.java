@@ -1,14 +1,16 @@
 package io.tidewater.table.vector;
 
 /**
- * Gives numbers their first places in a hash table that probes one place after another. While they are spread evenly, the places
- * keep their order. Rows mostly come nearly in the order of their keys, and then never wait for memory.
+ * Gives numbers their places in a hash table. While they are spread evenly, the places keep their order. Otherwise at least
+ * neighbouring keys get neighbouring places. Rows mostly come nearly in the order of their keys, and then seldom wait for memory.
  */
 public final class KeySpacing {
     private static final long SCATTERING = 0x9e3779b97f4a7c15L;
 
     /** Keys that are spread evenly are displaced by half a place on average. */
     private static final int MOST_STEPS_PER_KEY = 3;
+
+    private static final int NEIGHBOUR_BITS = 5;
 
     private static final int FREE_STEPS = 256;
 
@@ -17,6 +19,7 @@ public final class KeySpacing {
 
     private long multiplier = SCATTERING;
     private int shift;
+    private int mask;
     private long credit;
     private int mostSteps;
 
@@ -27,6 +30,7 @@ public final class KeySpacing {
      * @param span from the least key that it will have to the greatest. Unless it is positive, they are scattered.
      */
     public void reset(int places, long span) {
+        mask = places - 1;
         shift = Long.numberOfLeadingZeros(places - 1L);
         // The last keys must not run over into the first ones' places.
         multiplier = span <= 0 || span > WIDEST ? SCATTERING : Long.divideUnsigned(-1, span + span / 64 + 2);
@@ -34,18 +38,23 @@ public final class KeySpacing {
         mostSteps = 0;
     }
 
-    public int home(long key) {
-        long product = key * multiplier;
-        return (int)
-                ((multiplier == SCATTERING ? (product ^ (product >>> Integer.SIZE)) * SCATTERING : product) >>> shift);
+    /** Where a key belongs if it has found so many places taken. */
+    public int place(long key, int steps) {
+        if (multiplier != SCATTERING) {
+            return ((int) ((key * multiplier) >>> shift) + steps) & mask;
+        }
+        // Neighbours all move on alike.
+        long mixed = (key >>> NEIGHBOUR_BITS) * SCATTERING;
+        mixed = (mixed ^ (mixed >>> Integer.SIZE)) * SCATTERING;
+        return ((int) (mixed >>> Integer.SIZE) + (int) key + steps * ((int) (mixed >>> Byte.SIZE) | 1)) & mask;
     }
 
-    /** No key lies further from its home. */
+    /** No key has found more places taken. */
     public int mostSteps() {
         return mostSteps;
     }
 
-    /** Says that a key has been put so far from its home. Returns false once keys crowd, and should be spaced anew. */
+    /** Says that a key has found so many places taken. Returns false once keys crowd, and should be spaced anew. */
     public boolean note(int steps) {
         mostSteps = Math.max(mostSteps, steps);
         credit = Math.min(credit + MOST_STEPS_PER_KEY, (long) FREE_STEPS * FREE_STEPS) - steps;

@@ -7,6 +7,7 @@ import static jdk.incubator.vector.VectorOperators.LSHR;
 import static jdk.incubator.vector.VectorOperators.NE;
 import static jdk.incubator.vector.VectorOperators.ULE;
 
+import java.time.Duration;
 import java.util.stream.IntStream;
 import jdk.incubator.vector.ByteVector;
 import jdk.incubator.vector.IntVector;
@@ -26,11 +27,44 @@ final class WideLoops extends BulkLoops {
     /** With fewer bits set in a word, taking them one by one is quicker. */
     private static final int FEW_BITS = 8;
 
+    private static final Duration MOST_WARMING = Duration.ofSeconds(30);
+    private static final int QUICK_ROUNDS = 20;
+
     static BulkLoops ifSupported() {
         return LONGS.vectorBitSize() >= LEAST_BITS
                         && System.getProperty("os.arch").equals("amd64")
                 ? new WideLoops()
                 : PLAIN;
+    }
+
+    /** Each loop takes all its branches, since one that is new later would send it back to the interpreter. */
+    @Override
+    public void warmUp() {
+        long end = System.nanoTime() + MOST_WARMING.toNanos();
+        for (int quickRounds = 0; quickRounds < QUICK_ROUNDS && System.nanoTime() - end < 0; ) {
+            quickRounds = exercise(this) < 2 * exercise(PLAIN) ? quickRounds + 1 : 0;
+        }
+    }
+
+    /** Returns the nanoseconds that it took. */
+    private static long exercise(BulkLoops loops) {
+        byte[] bytes = new byte[4 * Long.SIZE];
+        long[] values = new long[2 * Long.SIZE];
+        int[] rows = new int[2 * Long.SIZE];
+        long start = System.nanoTime();
+        for (int i = 0; i < 4 * Long.SIZE; i++) {
+            int count = Math.min(i % 97, Long.SIZE);
+            long word = i % 5 == 0 ? i : -1L >>> (i % Integer.SIZE);
+            int at = i % 7 == 0 ? Long.SIZE + 1 : 1;
+            var _ = loops.unpack(bytes, i % 3 * 90, 1 + i % 40, i, count, values, 1);
+            var _ = loops.rowsOf(word >>> 1, i, rows, at);
+            var _ = loops.keep(word >>> 1, values, i % 11 == 0 ? Long.SIZE + 1 : 0, values, at);
+            loops.narrow(values, count, rows, 1);
+            rows[0] ^= (int) (loops.within(values, 1, count, i, i)
+                    ^ loops.breaks(values, 1, count, 0)
+                    ^ loops.less(values, values, 1, count));
+        }
+        return System.nanoTime() - start;
     }
 
     /** A vector of ints takes whole bytes of fields. Each field is cut from the two ints in which it may lie. */
