@@ -189,7 +189,8 @@ class StreamingDifferentialTest {
                 QUERIES / 2,
                 random -> pick(random, """
                         SELECT p.id, (SELECT %s FROM children c, kinds k WHERE k.id = c.quantity AND %s) FROM parents p;
-                        SELECT p.id, l.* FROM parents p, LATERAL (SELECT c.flag, k.name, %s FROM children c, kinds k WHERE k.id = c.quantity AND %s GROUP BY 1, 2) l;
+                        SELECT p.id, (SELECT %s FROM children c, kinds k WHERE k.id = c.quantity AND %s) FROM parents p ORDER BY 1 LIMIT 250;
+                        SELECT p.id, l.* FROM parents p, LATERAL (SELECT c.flag, k.name, %s FROM children c, kinds k WHERE k.id = c.quantity AND %s GROUP BY 1, 2) l ORDER BY 1, 2, 3 LIMIT 5000;
                         SELECT p.kind, count(l.v), count(*) FROM parents p LEFT JOIN LATERAL (SELECT %s AS v FROM children c, kinds k WHERE k.id = 1 AND %s) l ON true GROUP BY 1""")
                         .formatted(
                                 Stream.generate(() -> pick(random, AGGREGATES))
