@@ -156,6 +156,41 @@ class JoinNarrowingTest {
         assertThat(ids(scan(LARGE_CACHE, request).getFirst())).isEqualTo(idsWhere(id -> Words.mix(key(id)) <= last));
     }
 
+    @ParameterizedTest
+    @CsvSource({"20, 300000", "2, 150000"})
+    void manyKeysThatFillTheirSpanAreNotListed(int oneLackingIn, int yielded) {
+        var written = new WrittenMirror(ENVIRONMENT);
+        ColumnType bigint = ColumnType.of(ColumnType.Kind.BIGINT);
+        written.define(new TableSchema(
+                1,
+                1,
+                "public",
+                "items",
+                List.of(new Column(ID, "id", bigint, false), new Column(DENSE, "kept", bigint, false)),
+                List.of(ID)));
+        written.begin();
+        for (long id = 0; id < 400_000; id++) {
+            boolean kept = id >= 50_000 && id < 350_000 && id % oneLackingIn != 1;
+            written.change(1, "insert", Map.of(ID, new Value.OfLong(id), DENSE, new Value.OfLong(kept ? 1 : 0)));
+        }
+        written.publish(0);
+        var node = new MirrorFollower(
+                ENVIRONMENT, written.store, written.id, FollowerOptions.inMemory(LARGE_CACHE, Duration.ofDays(1)));
+        node.step();
+
+        List<Scan> scans = Scans.read(node, Database.LIVE)
+                .scan(
+                        List.of(
+                                readWhole(ScanRequest.of(1, List.of(ID), Filter.equal(DENSE, new Value.OfLong(1)))),
+                                new ScanRequest(
+                                        1, false, List.of(ID), Filter.TRUE, null, List.of(new SemiJoin(ID, 0, ID)))),
+                        ALONE);
+
+        Set<Long> partners = ids(scans.get(1));
+        assertThat(Sets.difference(ids(scans.get(0)), partners)).isEmpty();
+        assertThat(partners.size()).isEqualTo(yielded);
+    }
+
     private static final class OfFirstColour implements RowTest {
         final AtomicInteger valuesSeen = new AtomicInteger();
         final AtomicInteger otherColoursSeen = new AtomicInteger();

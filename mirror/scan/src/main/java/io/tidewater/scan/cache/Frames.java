@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 final class Frames {
     static final int BYTES = 2048;
 
-    private static final int SLAB_SHIFT = 10;
+    private static final int SLAB_SHIFT = 14;
     private static final int SLAB_FRAMES = 1 << SLAB_SHIFT;
     private static final Cleaner CLEANER = Cleaner.create();
 
@@ -36,8 +36,9 @@ final class Frames {
 
     /** Null if too few are left. */
     synchronized int @Nullable [] take(int count) {
-        while (freeCount < count && madeFrames < mostFrames) {
-            addSlab();
+        boolean mayGrow = true;
+        while (freeCount < count && madeFrames < mostFrames && mayGrow) {
+            mayGrow = addSlab();
         }
         if (freeCount < count) {
             return null;
@@ -100,19 +101,24 @@ final class Frames {
         return (long) (frame & (SLAB_FRAMES - 1)) * BYTES;
     }
 
-    /** An automatic arena would count against Java's limit on direct buffers. */
-    private void addSlab() {
+    /** Returns false if the system has no memory for it. */
+    private boolean addSlab() {
         if (arena == null) {
             arena = Arena.ofShared();
             CLEANER.register(this, arena::close);
         }
         int count = Math.min(SLAB_FRAMES, mostFrames - madeFrames);
-        slabs[madeFrames >>> SLAB_SHIFT] = arena.allocate((long) count * BYTES, Long.SIZE);
+        MemorySegment slab = NativeMemory.allocate((long) count * BYTES, arena);
+        if (slab == null) {
+            return false;
+        }
+        slabs[madeFrames >>> SLAB_SHIFT] = slab;
         if (free.length < madeFrames + count) {
             free = Arrays.copyOf(free, Math.min(mostFrames, 2 * madeFrames + count));
         }
         for (int i = 0; i < count; i++) {
             free[freeCount++] = madeFrames++;
         }
+        return true;
     }
 }

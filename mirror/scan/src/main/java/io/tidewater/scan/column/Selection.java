@@ -132,6 +132,17 @@ public final class Selection {
         return size;
     }
 
+    /** Its first row and its last. There must be one. */
+    public int[] ends() {
+        int last = words.length - 1;
+        while (words[last] == 0) {
+            last--;
+        }
+        return new int[] {
+            Bits.nextSet(words, 0, size), (last << 6) + Long.SIZE - 1 - Long.numberOfLeadingZeros(words[last])
+        };
+    }
+
     /** The selected rows, ascending. */
     public int[] rows() {
         int[] rows = new int[count()];

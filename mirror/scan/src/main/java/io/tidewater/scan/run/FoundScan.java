@@ -17,6 +17,7 @@ import io.tidewater.scan.split.Predicate;
 import io.tidewater.scan.split.Split;
 import io.tidewater.scan.view.Group;
 import io.tidewater.scan.view.TableView;
+import io.tidewater.table.filter.Filter;
 import io.tidewater.table.schema.Column;
 import io.tidewater.table.schema.Value;
 import io.tidewater.table.schema.ValueOrder;
@@ -58,6 +59,8 @@ record FoundScan(Split split, List<Hit> hits, long estimatedRows, TableView view
     private static final int ROWS_FOR_OWN_BITMAPS = 1 << 14;
 
     private static final int SAMPLED_HITS = 16;
+    private static final double FILLED = 0.85;
+    private static final int MANY_KEYS = 1 << 17;
 
     /** Whether its {@link #values} are worth their cost, for narrowing a scan that reads so many rows. */
     boolean canList(Column column, long otherRows) {
@@ -73,6 +76,10 @@ record FoundScan(Split split, List<Hit> hits, long estimatedRows, TableView view
         readAhead(List.of(column));
         Optional<Range<Long>> dense = estimatedRows <= FEW_VALUES ? Optional.empty() : denseBounds(column);
         if (dense.isPresent()) {
+            Optional<ValueSet> span = spanIfFilled(column);
+            if (span.isPresent()) {
+                return span;
+            }
             return Work.ifAffordable(() ->
                     bitmap(column, dense.get().lowerEndpoint(), dense.get().upperEndpoint()));
         }
@@ -80,6 +87,28 @@ record FoundScan(Split split, List<Hit> hits, long estimatedRows, TableView view
                 column,
                 Lists.transform(
                         hits, hit -> column(hit, column).take(hit.selection().rows())));
+    }
+
+    /** Its keys' bounds, if it has most keys between them. Testing each row for the others would cost more than it saves. */
+    private Optional<ValueSet> spanIfFilled(Column column) {
+        if (estimatedRows < MANY_KEYS
+                || split.table().feed()
+                || !split.table().schema().keyColumnIds().equals(List.of(column.id()))) {
+            return Optional.empty();
+        }
+        long least = Long.MAX_VALUE;
+        long greatest = Long.MIN_VALUE;
+        for (Hit hit : hits) {
+            var ends = (LongVector) column(hit, column).take(hit.selection().ends());
+            least = Math.min(least, ends.get(0));
+            greatest = Math.max(greatest, ends.get(1));
+        }
+        return estimatedRows < FILLED * reading.shareOfRows() * ((double) greatest - least)
+                ? Optional.empty()
+                : Optional.of(ValueSet.range(
+                        ValueOrder.INTEGERS,
+                        new Filter.Bound(new Value.OfLong(least), true),
+                        new Filter.Bound(new Value.OfLong(greatest), true)));
     }
 
     private Optional<Range<Long>> denseBounds(Column column) {

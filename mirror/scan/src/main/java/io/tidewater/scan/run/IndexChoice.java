@@ -114,7 +114,9 @@ final class IndexChoice {
         }
         if (rows > WORTH_AN_INDEX && !recent && keys == Integer.MAX_VALUE && !reference.servesTenant()) {
             for (Predicate.Within condition : conditions) {
-                long spared = IndexGain.sparedRows(split, reference.request().filter(), condition);
+                long spared =
+                        (long) (IndexGain.sparedRows(split, reference.request().filter(), condition)
+                                * reference.reading().shareOfRows());
                 if (spared > 0
                         && condition.column().id() != keyId
                         && lookups.stream()

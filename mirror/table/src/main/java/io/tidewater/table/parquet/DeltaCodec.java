@@ -89,7 +89,20 @@ final class DeltaCodec {
     private static long addUpShort(
             byte[] packed, int start, int width, long minDelta, long last, long[] values, int at, int length) {
         long mask = (1L << width) - 1;
-        for (int i = 0, bit = 0; i < length; i++, bit += width) {
+        int done = 0;
+        // A load and its check cost more than a shift, so each gives several narrow differences.
+        for (; width <= BitPacking.ONE_WORD_WIDTH / 4 && done < length - 3; done += 4) {
+            long word = BitPacking.wordAt(packed, start, done * width);
+            long first = last + minDelta + (word & mask);
+            long second = first + minDelta + ((word >>> width) & mask);
+            long third = second + minDelta + ((word >>> (2 * width)) & mask);
+            last = third + minDelta + ((word >>> (3 * width)) & mask);
+            values[at + done + 3] = last;
+            values[at + done + 2] = third;
+            values[at + done + 1] = second;
+            values[at + done] = first;
+        }
+        for (int i = done, bit = done * width; i < length; i++, bit += width) {
             last += minDelta + ((Words.littleLong(packed, start + (bit >>> 3)) >>> (bit & 7)) & mask);
             values[at + i] = last;
         }
