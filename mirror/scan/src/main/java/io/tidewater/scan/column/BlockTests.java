@@ -12,9 +12,7 @@ final class BlockTests {
     private static final int ROWS_PER_SEARCH = 48;
 
     /** Picking a row costs about as much as unpacking and testing so many. */
-    private static final int ROWS_PER_PICK = 4;
-
-    private static final int MOST_MARKED_INTERVALS = 3;
+    private static final int ROWS_PER_PICK = 8;
 
     private BlockTests() {}
 
@@ -42,20 +40,6 @@ final class BlockTests {
         } else if (flat && column.isSorted() && intervals(set, least, greatest) <= selected / ROWS_PER_SEARCH) {
             new Search(space.block, Blocks.rows(column.size(), block), least, greatest)
                     .retain(set, block * Blocks.ROWS, selection);
-        } else if (flat && selected < Blocks.ROWS / ROWS_PER_PICK / 4) {
-            retainPicked(packed, set, selection, from, to, space);
-        } else if (flat
-                && LoneBlock.isNarrow(least, greatest)
-                && set instanceof LongSet few
-                && intervals(few, least, greatest) <= MOST_MARKED_INTERVALS) {
-            Arrays.fill(space.marks, 0);
-            for (int i = few.firstReaching(least), end = few.firstAbove(greatest); i < end; i++) {
-                space.block.markBetween(
-                        Math.max(few.lows[i], least), Math.min(few.highs[i], greatest), least, greatest, space.marks);
-            }
-            for (int w = from; w < to; w++) {
-                words[w] &= space.marks[w - from];
-            }
         } else if (flat && selected < Blocks.ROWS / ROWS_PER_PICK) {
             retainPicked(packed, set, selection, from, to, space);
         } else {

@@ -8,16 +8,18 @@ import org.jspecify.annotations.Nullable;
  * bit. These loops have no branch on the data, whose outcome could not be predicted.
  */
 final class NumberTests {
+    private static final int MOST_COMPARED_INTERVALS = 4;
+
     private NumberTests() {}
 
     static void retain(ValueSet set, long[] ranks, long[] words, int from, int to) {
         RankBitmap bitmap = bitmapOf(set);
         for (int w = from, base = 0; w < to; w++, base += Long.SIZE) {
             long word = words[w];
-            if (bitmap != null) {
+            if (set instanceof LongSet few && few.lows.length <= MOST_COMPARED_INTERVALS) {
+                words[w] = word == 0 ? 0 : word & within(few, ranks, base);
+            } else if (bitmap != null) {
                 words[w] = word == -1 ? bitmap.bits(ranks, base) : members(bitmap, ranks, base, word);
-            } else if (set instanceof LongSet range && range.lows.length == 1) {
-                words[w] = between(range.lows[0], range.highs[0] - range.lows[0], ranks, base, word);
             } else {
                 words[w] = members((LongSet) set, ranks, base, word);
             }
@@ -41,10 +43,13 @@ final class NumberTests {
         return set instanceof LongSet intervals ? intervals.bitmap() : (RankBitmap) set;
     }
 
-    private static long between(long low, long width, long[] ranks, int base, long word) {
-        return word == 0
-                ? 0
-                : word & BulkLoops.best().within(ranks, base, Math.min(Long.SIZE, ranks.length - base), low, width);
+    private static long within(LongSet set, long[] ranks, int base) {
+        int count = Math.min(Long.SIZE, ranks.length - base);
+        long passed = 0;
+        for (int i = 0; i < set.lows.length; i++) {
+            passed |= BulkLoops.best().within(ranks, base, count, set.lows[i], set.highs[i] - set.lows[i]);
+        }
+        return passed;
     }
 
     private static long members(RankBitmap set, long[] ranks, int base, long word) {

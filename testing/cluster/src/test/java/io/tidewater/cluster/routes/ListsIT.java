@@ -48,9 +48,9 @@ class ListsIT {
                     "--set",
                     "query.maintained_memory=0")) {
                 cluster.awaitPostgres();
-                for (String column : List.of("shop", "code")) {
-                    cluster.run("index create", "orders", column).succeeded();
-                }
+                cluster.run("index create", "orders", "code").succeeded();
+                cluster.run("index create", "orders", "shop", "--include", "buyer,placed,weight,code")
+                        .succeeded();
                 Connection mirror = cluster.mirror("live");
                 while (!rows(mirror, "SELECT count(*) FROM tidewater.indexes WHERE covered_rows = target_rows")
                         .equals(List.of("2"))) {
