@@ -263,6 +263,24 @@ class PushdownTest {
                 .isNull();
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            SELECT * FROM a WHERE owner % 2 = 1 ORDER BY at LIMIT 5                                       | true
+            SELECT a.id FROM b JOIN a ON b.owner = a.id ORDER BY a.at, b.id LIMIT 5                        | true
+            SELECT a.id FROM a LEFT JOIN b ON b.owner = a.id ORDER BY a.at LIMIT 5                         | true
+            SELECT a.id FROM b LEFT JOIN a ON b.owner = a.id ORDER BY a.at LIMIT 5                         | false
+            SELECT a.id FROM a FULL JOIN b ON b.owner = a.id ORDER BY a.at LIMIT 5                         | false
+            SELECT a.id FROM a JOIN b ON b.owner = a.id ORDER BY b.at, a.at LIMIT 5                        | false
+            SELECT DISTINCT a.at FROM a JOIN b ON b.owner = a.id ORDER BY a.at LIMIT 5                     | false
+            SELECT count(*) OVER () FROM a JOIN b ON b.owner = a.id ORDER BY a.at LIMIT 5                  | false
+            SELECT 1 FROM (SELECT * FROM a ORDER BY id OFFSET 3) a JOIN b USING (id) ORDER BY a.at LIMIT 5 | false
+            SELECT * FROM a WHERE random() < owner ORDER BY at LIMIT 5                                    | false
+            """)
+    void aListMayStopEarlyIfEachOfItsRowsComesFromOneOfTheScans(String sql, boolean may) {
+        assertThat(bounds(sql, "a").listing())
+                .isEqualTo(may ? new Binding.Listing(new TopN(AT, false, false, 5), 5) : null);
+    }
+
     @Test
     void anOuterJoinReducesOnlyItsOptionalSide() {
         Translation translation = SmallCatalog.translate("SELECT 1 FROM a LEFT JOIN b ON b.owner = a.id");

@@ -16,7 +16,8 @@ import java.util.Optional;
 record ListOrder(Plan.Scan scan, SortKey key) {
     static Optional<ListOrder> of(Plan statement) {
         if (!(statement instanceof Plan.Select select)
-                || !takesRowsSingly(select)
+                || select.isVolatile()
+ || !takesRowsSingly(select)
                 || select.arrangement().order().isEmpty()
                 || select.arrangement().limit().isNull()
                 || !select.arrangement().limit().isKnownEarly()
