@@ -7,6 +7,7 @@ public interface RowTest {
     /** The columns that it reads, all of which the scan yields. */
     List<Integer> columnIds();
 
-    /** At least the rows that pass, ascending. It fails for no row, and any number of threads may call it. */
+    /** At least the rows that pass, ascending. It fails for no row, and any number of threads may call it. The vectors are as a
+     * {@linkplain Scan.Pass#transientCursor transient cursor} gives them. */
     int[] passing(Batch rows);
 }

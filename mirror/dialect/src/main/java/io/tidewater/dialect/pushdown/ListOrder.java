@@ -17,7 +17,7 @@ record ListOrder(Plan.Scan scan, SortKey key) {
     static Optional<ListOrder> of(Plan statement) {
         if (!(statement instanceof Plan.Select select)
                 || select.isVolatile()
- || !takesRowsSingly(select)
+                || !takesRowsSingly(select)
                 || select.arrangement().order().isEmpty()
                 || select.arrangement().limit().isNull()
                 || !select.arrangement().limit().isKnownEarly()

@@ -103,8 +103,8 @@ public final class EarlyCondition implements RowTest {
 
     private int[] select(Batch rows) {
         List<Vector> columns = IntStream.range(0, slots.size())
-                .mapToObj(i ->
-                        StoredColumns.read(rows.columns().get(i), slots.get(i).type()))
+                .mapToObj(i -> StoredColumns.readTransient(
+                        rows.columns().get(i), rows.size(), slots.get(i).type()))
                 .toList();
         return condition.select(new RowBatch(rows.size(), columns), new Evaluation(Evaluator.OF_CONSTANTS));
     }

@@ -1,5 +1,6 @@
 package io.tidewater.scan.run;
 
+import com.google.common.primitives.ImmutableIntArray;
 import io.tidewater.scan.Batch;
 import io.tidewater.scan.RowTest;
 import io.tidewater.scan.column.DecodedColumn;
@@ -8,11 +9,16 @@ import io.tidewater.scan.column.VectorBuffer;
 import io.tidewater.table.schema.Column;
 import io.tidewater.table.vector.Bits;
 import io.tidewater.table.vector.BytesVector;
-import java.util.Arrays;
+import io.tidewater.table.vector.ColumnVector;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
 
 /** Applies a {@link RowTest} to one scan's row groups, for as long as it drops enough rows to repay its cost. */
 final class Sieve {
@@ -21,6 +27,46 @@ final class Sieve {
 
     private static final int GROUPS_PER_TRY = 32;
 
+    private static final int CHUNK_ROWS = 4096;
+
+    private static final byte UNTESTED = 0;
+    private static final byte PASSES = 1;
+    private static final byte FAILS = 2;
+
+    /** What one thread uses from group to group. After a failure it is dropped, since its verdicts may be half made. */
+    private final class Room {
+        final List<VectorBuffer> buffers =
+                columns.stream().map(_ -> new VectorBuffer()).toList();
+        byte[] verdicts = {};
+        private int[] rows = {};
+
+        /** The offsets of the dictionary that it met last. */
+        private int @Nullable [] dictionary;
+
+        int[] rows(int count) {
+            rows = rows.length < count ? new int[count] : rows;
+            return rows;
+        }
+
+        /** So it does if the entries are fewer than the group's rows, or the groups share them. */
+        @SuppressWarnings("ReferenceEquality") // A dictionary is known by its offsets.
+        boolean judgesEntries(BytesVector strings, boolean beginsGroup, int rowsOfGroup) {
+            if (strings.codes() == null) {
+                return false;
+            }
+            boolean known = strings.offsets() == dictionary;
+            if (!known) {
+                dictionary = strings.offsets();
+                verdicts = new byte[0];
+            }
+            if (verdicts.length == 0 && (strings.entryCount() < rowsOfGroup || (known && beginsGroup))) {
+                verdicts = new byte[strings.entryCount() + 1];
+            }
+            return verdicts.length > 0;
+        }
+    }
+
+    private final Queue<Room> rooms = new ConcurrentLinkedQueue<>();
     private final RowTest test;
     private final List<Column> columns;
     private final AtomicInteger groupsWithoutGain = new AtomicInteger();
@@ -38,51 +84,53 @@ final class Sieve {
             return;
         }
 
-        int[] rows = selection.rows();
-        int[] passing = passing(new Batch(
-                rows.length,
-                columns.stream()
-                        .map(group)
-                        .map(column -> rows.length == column.size()
-                                ? column.vector()
-                                : column.take(selection, rows, rows.length, new VectorBuffer()))
-                        .toList()));
+        List<DecodedColumn> values = columns.stream().map(group).toList();
+        Room room = Objects.requireNonNullElseGet(rooms.poll(), Room::new);
+        int before = selection.count();
         long[] kept = Bits.allocate(selection.size());
-        for (int place : passing) {
-            Bits.set(kept, rows[place]);
+        int[] rows = room.rows(Math.min(before, CHUNK_ROWS));
+        for (int next = 0, count; (count = selection.rowsFrom(next, rows)) > 0; next = rows[count - 1] + 1) {
+            List<ColumnVector> vectors = new ArrayList<>(values.size());
+            for (int i = 0; i < values.size(); i++) {
+                vectors.add(values.get(i).take(selection, rows, count, room.buffers.get(i)));
+            }
+            if (vectors.size() == 1
+                    && vectors.getFirst() instanceof BytesVector strings
+                    && room.judgesEntries(strings, next == 0, before)) {
+                keepByEntries(strings, rows, count, room.verdicts, kept);
+            } else {
+                for (int place : test.passing(new Batch(count, vectors))) {
+                    Bits.set(kept, rows[place]);
+                }
+            }
         }
+        rooms.add(room);
         selection.retain(kept);
-        if (3 * passing.length <= 2 * rows.length) {
+        if (3 * selection.count() <= 2 * before) {
             groupsWithoutGain.set(0);
         } else {
             groupsWithoutGain.incrementAndGet();
         }
     }
 
-    /** Tests one row for each entry of a dictionary. Entries that only hidden rows have must stay untested, since a failure can show. */
-    private int[] passing(Batch batch) {
-        if (batch.columns().size() != 1
-                || !(batch.columns().getFirst() instanceof BytesVector strings)
-                || strings.entryCount() >= batch.size()) {
-            return test.passing(batch);
+    /** Tests one row for each new entry of a dictionary. Entries that only hidden rows have must stay untested, since a failure can show. */
+    private void keepByEntries(BytesVector strings, int[] rows, int count, byte[] verdicts, long[] kept) {
+        ImmutableIntArray.Builder untested = ImmutableIntArray.builder();
+        for (int place = 0; place < count; place++) {
+            if (verdicts[entryOf(strings, place)] == UNTESTED) {
+                verdicts[entryOf(strings, place)] = FAILS;
+                untested.add(place);
+            }
         }
-        int[] rowOfEntry = new int[strings.entryCount() + 1];
-        Arrays.fill(rowOfEntry, -1);
-        for (int row = 0; row < batch.size(); row++) {
-            rowOfEntry[entryOf(strings, row)] = row;
+        int[] examples = untested.build().toArray();
+        if (examples.length > 0) {
+            for (int place : test.passing(new Batch(examples.length, List.of(strings.take(examples))))) {
+                verdicts[entryOf(strings, examples[place])] = PASSES;
+            }
         }
-        int[] examples = Arrays.stream(rowOfEntry).filter(row -> row >= 0).toArray();
-        int[] accepted = new int[rowOfEntry.length];
-        for (int place : test.passing(new Batch(examples.length, List.of(strings.take(examples))))) {
-            accepted[entryOf(strings, examples[place])] = 1;
+        for (int place = 0; place < count; place++) {
+            kept[rows[place] >>> 6] |= (verdicts[entryOf(strings, place)] & (long) PASSES) << rows[place];
         }
-        int[] passing = new int[batch.size()];
-        int count = 0;
-        for (int row = 0; row < passing.length; row++) {
-            passing[count] = row;
-            count += accepted[entryOf(strings, row)];
-        }
-        return Arrays.copyOf(passing, count);
     }
 
     /** Null counts as one more entry. */
