@@ -9,7 +9,7 @@ public enum HeapShare {
     MEMORY_CACHE(40),
     /** What {@link MemoryAccount#CLIENTS} may hold before the cache gives way. */
     CLIENTS(15),
-    MAINTAINED_QUERIES(20),
+    MAINTAINED_QUERIES(16),
     TRANSLATIONS(5),
     RESULT_CACHE(4),
     /** What the cache outside the heap keeps on it. */

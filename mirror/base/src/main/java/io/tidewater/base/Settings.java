@@ -229,7 +229,7 @@ public final class Settings {
     public static final Setting<OptionalLong> QUERY_MAINTAINED_MEMORY = add(
             "query.maintained_memory",
             "auto",
-            "Heap for keeping the answers of recurring queries current. `auto` is 20% of `query.heap`, and `0` turns that off.",
+            "Heap for keeping the answers of recurring queries current. `auto` is 16% of `query.heap`, and `0` turns that off.",
             text -> text.equals("auto") ? OptionalLong.empty() : OptionalLong.of(Units.bytes(text)));
     public static final Setting<Long> QUERY_SCAN_REQUESTS = count(
             "query.scan_requests",
