@@ -155,6 +155,13 @@ class StreamingDifferentialTest {
     }
 
     @Test
+    void aPageOfAListCountsAllItsRows() {
+        assertStreamedAlike(drawn(
+                QUERIES / 5,
+                random -> topRows(random).replaceFirst("c.id,", "c.id, count(*) OVER (), count(*) OVER () - c.id,")));
+    }
+
+    @Test
     void childrenAreStreamedFromThePaddedSideOfAJoin() {
         assertChildrenStreamedAlike(
                 drawn(

@@ -13,6 +13,7 @@ import io.tidewater.executor.vector.Appender;
 import io.tidewater.executor.vector.Vector;
 import io.tidewater.scan.Scan;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.IntFunction;
 import java.util.function.Predicate;
@@ -49,6 +50,7 @@ public final class CompiledQuery {
     private final Slot[] outputs;
     private final List<Operand> operands;
     private final int places;
+    private final BitSet stoppingEarly;
     private final List<Streams.Site> sites;
     private final Supplier<List<Streams.Candidate>> streamable;
 
@@ -63,6 +65,7 @@ public final class CompiledQuery {
         outputs = query.slots().toArray(Slot[]::new);
         operands = compiler.operands();
         places = compiler.places();
+        stoppingEarly = compiler.stoppingEarly();
         List<Streams.Site> all = compiler.sites();
         sites = all.stream().filter(site -> !site.correlated()).toList();
         streamable = Suppliers.memoize(() -> Streams.candidates(query, scans, all));
@@ -109,6 +112,11 @@ public final class CompiledQuery {
      */
     public Result run(Evaluator evaluator, IntFunction<Scan> scans, long maxRows, Runnable betweenSteps) {
         return run(new QueryRun(evaluator, operands, scans, maxRows, betweenSteps, places), RowSet.ONE_ROW);
+    }
+
+    /** Whether it reads a scan only until a limit or EXISTS has its rows. */
+    public boolean stopsEarly(int scan) {
+        return stoppingEarly.get(scan);
     }
 
     /** Chooses the scans that it could take block by block, among those that are worth it. */

@@ -1,6 +1,7 @@
 package io.tidewater.executor.operator;
 
 import io.tidewater.dialect.plan.Slot;
+import io.tidewater.dialect.type.SqlType;
 import io.tidewater.executor.vector.Appender;
 import io.tidewater.executor.vector.StateCodec;
 import io.tidewater.executor.vector.Vector;
@@ -13,9 +14,13 @@ import java.util.Set;
 abstract class CopiedRows implements Folding.Partial {
     private final Slot[] slots;
     private final Appender[] columns;
+    private final Slot[] totals;
     private int size;
+    private long total;
 
-    CopiedRows(Slot[] slots) {
+    /** @param totals get the number of all rows that it has {@linkplain #count counted} */
+    CopiedRows(Slot[] slots, Slot[] totals) {
+        this.totals = totals;
         this.slots = slots;
         columns = new Appender[slots.length];
         replaceBy(RowSet.EMPTY);
@@ -23,6 +28,21 @@ abstract class CopiedRows implements Folding.Partial {
 
     /** Keeps as few of its rows as it can. */
     abstract void dropBeaten(QueryRun run);
+
+    static RowSet withTotal(RowSet rows, Slot[] totals, long total) {
+        if (totals.length == 0 || rows.isEmpty()) {
+            return rows;
+        }
+        return rows.with(new ColumnGroup(
+                totals,
+                rows.size(),
+                ColumnGroup.Access.CHOSEN_ROWS,
+                (_, count, _) -> _ -> Vector.repeat(SqlType.INT8, total, count)));
+    }
+
+    final void count(int rows) {
+        total += rows;
+    }
 
     final void append(RowSet rows) {
         for (int i = 0; !rows.isEmpty() && i < slots.length; i++) {
@@ -40,24 +60,27 @@ abstract class CopiedRows implements Folding.Partial {
     @Override
     public final Folding.Partial merged(Folding.Partial other, QueryRun run) {
         append(other.rows(run));
+        total += ((CopiedRows) other).total;
         return this;
     }
 
     @Override
     public final void writeTo(ByteOutput out, Set<Slot> apart, QueryRun run) {
         dropBeaten(run);
+        out.writeVarLong(total);
         out.writeVarLong(size);
         StateCodec.writeVectors(out, Arrays.asList(vectors()));
     }
 
     @Override
     public final void mergeFrom(ByteInput in, QueryRun run) {
+        total += in.readVarLong();
         append(RowSet.of(in.readVarInt(), slots, StateCodec.readVectors(in).toArray(Vector[]::new)));
     }
 
     @Override
     public final RowSet rows(QueryRun run) {
-        return size == 0 ? RowSet.EMPTY : RowSet.of(size, slots, vectors());
+        return size == 0 ? RowSet.EMPTY : withTotal(RowSet.of(size, slots, vectors()), totals, total);
     }
 
     private Vector[] vectors() {

@@ -20,7 +20,7 @@ record FirstOfEach(Arrange arrangement, Slot[] slots) implements Operator, Foldi
 
     @Override
     public Partial begin(QueryRun run) {
-        return new CopiedRows(slots) {
+        return new CopiedRows(slots, new Slot[0]) {
             private int groups;
 
             @Override

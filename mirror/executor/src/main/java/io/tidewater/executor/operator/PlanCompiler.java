@@ -1,6 +1,7 @@
 package io.tidewater.executor.operator;
 
 import com.google.common.collect.Lists;
+import com.google.common.collect.Sets;
 import com.google.common.math.LongMath;
 import io.tidewater.base.Work;
 import io.tidewater.dialect.Relation;
@@ -31,6 +32,8 @@ import io.tidewater.executor.vector.Representation;
 import io.tidewater.executor.vector.Vector;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
@@ -67,6 +70,8 @@ final class PlanCompiler {
     /** The indexes of the scans, in the order in which they were compiled. */
     private final List<Integer> scansSoFar = new ArrayList<>();
 
+    private final BitSet stoppingEarly = new BitSet();
+
     /** The first belong to the scans. */
     private int places;
     /** How many correlated steps lie around the one at hand. */
@@ -102,6 +107,11 @@ final class PlanCompiler {
     /** The steps that could take a scan block by block. Each comes after those that it reads. */
     List<Streams.Site> sites() {
         return List.copyOf(sites);
+    }
+
+    /** The indexes of the scans that a limit ends once it has its rows. */
+    BitSet stoppingEarly() {
+        return stoppingEarly;
     }
 
     /** How many things a run {@linkplain QueryRun#keep keeps}. */
@@ -203,6 +213,9 @@ final class PlanCompiler {
         Plan.Select query = subquery.query();
         PlanFacts.Facts of = facts.of(query);
         if (!of.isCorrelated()) {
+            if (subquery.form() == Expr.Subquery.Form.EXISTS && BatchwiseInput.takesEachRowAlone(query)) {
+                noteEarlyStop(query);
+            }
             Operator rows = switch (subquery.form()) {
                 case EXISTS -> Arrange.firstRows(step(query), 1);
                 case SCALAR -> query.hasAtMostOneRow() ? step(query) : Arrange.firstRows(step(query), 2);
@@ -256,12 +269,16 @@ final class PlanCompiler {
         return new Once(step, place);
     }
 
-    private Operator scan(Plan.Scan scan) {
-        ScanPlan planned = scans.stream()
+    private ScanPlan planned(Plan.Scan scan) {
+        return scans.stream()
                 .filter(each ->
                         each.step().slots().equals(scan.slots()) && each.step().equals(scan))
                 .findFirst()
                 .orElseThrow(() -> new NotCompilable("a table that its answer does not depend on"));
+    }
+
+    private Operator scan(Plan.Scan scan) {
+        ScanPlan planned = planned(scan);
         List<Relation.Attribute> delivered = Lists.transform(planned.outputs(), ScanPlan.Output::column);
         Slot[] slots = used.of(scan);
         int[] indexes = Arrays.stream(slots)
@@ -418,7 +435,15 @@ final class PlanCompiler {
         Operator joined = new JoinCompiler(this).compile(select.from(), select.where(), correlated);
         Operator rows = joined;
         List<Projection> windows = takeOut(values, Aggregate.class::isInstance);
-        rows = windows.isEmpty()
+        boolean countsAtTop = !windows.isEmpty() && !correlated
+                && isTopN(select)
+                && windows.stream().allMatch(PlanCompiler::countsAllRows)
+                && values.stream()
+                        .noneMatch(value -> value.contains(part -> Sequence.isPlace(part) || isInnermostSet(part)))
+                && Collections.disjoint(
+                        facts.of(values.subList(outputs.size(), values.size())).outer(),
+                        Lists.transform(windows, Projection::slot));
+        rows = windows.isEmpty() || countsAtTop
                 ? rows
                 : new AddWindows(inTurn(rows, select.from(), windows), correlated, windows, this);
         for (Projection place : takeOut(values, Sequence::isPlace)) {
@@ -433,8 +458,14 @@ final class PlanCompiler {
             }
             List<Formula> keys = formulas(values.subList(outputs.size(), values.size()));
             boolean mayFold = rows.equals(joined) && isOutermost() && !correlated && !order.isEmpty();
+            if (order.isEmpty()
+                    && arrangement.distinctOn().isEmpty()
+                    && !arrangement.limit().isNull()
+                    && rows.equals(joined)) {
+                noteEarlyStop(select);
+            }
             var arranged = new Arrange(
-                    mayFold ? topRows(select, rows, values, keys) : rows,
+                    mayFold && isTopN(select) ? topRows(select, rows, values, keys, Project.slotsOf(windows)) : rows,
                     keys.subList(order.size(), keys.size()),
                     order,
                     keys.subList(0, order.size()),
@@ -451,27 +482,52 @@ final class PlanCompiler {
                 this);
     }
 
+    private boolean isTopN(Plan.Select select) {
+        Plan.Arrangement cut = select.arrangement();
+        return isOutermost()
+                && !UsedSlots.orderOf(select).isEmpty()
+                && cut.distinctOn().isEmpty()
+                && !cut.limit().isNull()
+                && cut.limit().isKnownEarly()
+                && cut.offset().isKnownEarly();
+    }
+
+    /** Whether it is {@code count(*) OVER ()}, with which a page of a list tells the length of the whole. */
+    private static boolean countsAllRows(Projection window) {
+        var call = (Aggregate) window.value();
+        return call.function() == AggregateFunction.COUNT
+                && call.arguments().isEmpty()
+                && call.clauses().filter().equals(Core.TRUE)
+                && new Aggregate.Window(List.of(), List.of())
+                        .equals(call.clauses().window());
+    }
+
+    /** Of a select of which any few rows are enough. */
+    private void noteEarlyStop(Plan.Select select) {
+        if (select.from() instanceof Plan.Select inner && BatchwiseInput.takesEachRowAlone(inner)) {
+            noteEarlyStop(inner);
+        } else if (select.from() instanceof Plan.Scan scan && !isCorrelated(select) && standsOnce(scan)) {
+            stoppingEarly.set(planned(scan).index());
+        }
+    }
+
     /**
      * Lets a select with an order and a limit take a scan block by block.
      *
      * @param rows straight from its FROM clause
      * @param values its outputs, and then its sort keys
+     * @param totals get the number of all those rows
      */
-    private Operator topRows(Plan.Select select, Operator rows, List<Expr> values, List<Formula> keys) {
+    private Operator topRows(Plan.Select select, Operator rows, List<Expr> values, List<Formula> keys, Slot[] totals) {
         Plan.Arrangement cut = select.arrangement();
         List<SortKey> order = UsedSlots.orderOf(select);
-        if (!cut.distinctOn().isEmpty()
-                || cut.limit().isNull()
-                || !cut.limit().isKnownEarly()
-                || !cut.offset().isKnownEarly()) {
-            return rows;
-        }
         List<Expr> keyValues = values.subList(values.size() - keys.size(), values.size());
         ToLongFunction<QueryRun> limit = count(cut.limit(), Long.MAX_VALUE);
         ToLongFunction<QueryRun> offset = count(cut.offset(), 0);
         var top = new TopRows(
                 rows,
-                facts.of(values).outer().toArray(Slot[]::new),
+                Sets.difference(facts.of(values).outer(), Set.of(totals)).toArray(Slot[]::new),
+                totals,
                 order,
                 keys,
                 (int) keyValues.stream()

@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * Stands before an {@link Arrange} with an order and a limit. If its input is streamed, it drops each row that enough others beat.
  *
  * @param slots all that later steps read
+ * @param totals those of them that get the number of all rows of its input, and are not among the others
  * @param comparable how many of the first keys have values that do not depend on the other rows
  * @param end the offset and the limit together
  */
@@ -24,6 +25,7 @@ import org.jspecify.annotations.Nullable;
 record TopRows(
         Operator input,
         Slot[] slots,
+        Slot[] totals,
         List<SortKey> order,
         List<Formula> keys,
         int comparable,
@@ -35,7 +37,11 @@ record TopRows(
     @Override
     public RowSet run(QueryRun run, RowSet outer, @Nullable Prefix prefix) {
         Folding.Folded streamed = run.streamed(this);
-        return streamed == null ? input.run(run, outer, prefix) : streamed.rows(run);
+        return streamed != null ? streamed.rows(run) : counted(input.run(run, outer, prefix));
+    }
+
+    private RowSet counted(RowSet rows) {
+        return CopiedRows.withTotal(rows, totals, rows.size());
     }
 
     /** It keeps one row more than is wanted, which shows whether the limit parts rows that tie. */
@@ -55,7 +61,7 @@ record TopRows(
         private List<Vector> bound = List.of();
 
         Best(int wanted) {
-            super(slots);
+            super(slots, totals);
             this.wanted = wanted;
         }
 
@@ -63,6 +69,7 @@ record TopRows(
         public void add(QueryRun run) {
             RowSet rows = input.run(run, RowSet.ONE_ROW, null);
             run.examine(rows.size());
+            count(rows.size());
             rows = bound.isEmpty() || rows.isEmpty() ? rows : rows.keep(beforeBound(rows, 0, run));
             append(wanted <= rows.size() / FEW ? rows.keep(orderOf(rows, run).contenders(rows.size(), wanted)) : rows);
             if (size() >= (bound.isEmpty() && comparable > 0 ? wanted : 2 * wanted)) {

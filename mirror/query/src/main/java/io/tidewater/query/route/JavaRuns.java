@@ -32,6 +32,9 @@ public final class JavaRuns {
     /** Up to so many rows, one thread here is done before DuckDB has got all of its own going. */
     private static final long LONE_ROWS = 300_000;
 
+    /** What a scan that stops early is taken to give. A run that needs many more is handed over. */
+    private static final long PREFIX_ROWS = 2 * SMALL_ROWS;
+
     /** As in DuckDB's quick lane. A larger result is better streamed. */
     private static final long MAX_RESULT_BYTES = 2 << 20;
 
@@ -68,33 +71,36 @@ public final class JavaRuns {
     /** By the estimates of its scans, which it plans. */
     Size expectedSize(CompiledQuery compiled, BoundQuery query) {
         Choice choice = StreamChoice.of(compiled, query, maxRows(query));
-        return gainsFromThreads(query, choice) ? Size.LARGE : sizeOf(query, choice);
+        return gainsFromThreads(compiled, query, choice) ? Size.LARGE : sizeOf(compiled, query, choice);
     }
 
     /** Whether DuckDB would end it sooner, since the node is idle. */
-    private static boolean gainsFromThreads(BoundQuery query, @Nullable Choice choice) {
-        return (choice == null ? expectedRows(query) : choice.serialRows()) > LONE_ROWS
+    private static boolean gainsFromThreads(CompiledQuery compiled, BoundQuery query, @Nullable Choice choice) {
+        return (choice == null ? expectedRows(compiled, query) : choice.serialRows()) > LONE_ROWS
                 && QueryEngine.gainsFromFreeThreads(query.scans(), query.running());
     }
 
-    private static Size sizeOf(BoundQuery query, @Nullable Choice choice) {
-        long rows = expectedRows(query);
+    private static Size sizeOf(CompiledQuery compiled, BoundQuery query, @Nullable Choice choice) {
+        long rows = expectedRows(compiled, query);
         if (rows > maxRows(query)) {
             return choice != null && choice.isAllowed() ? Size.MIDDLING : Size.LARGE;
         }
         return rows > SMALL_ROWS ? Size.MIDDLING : Size.SMALL;
     }
 
-    static long expectedRows(BoundQuery query) {
+    static long expectedRows(CompiledQuery compiled, BoundQuery query) {
         long rows = 0;
-        for (Scan scan : query.scans()) {
-            rows = LongMath.saturatedAdd(rows, expectedRows(scan));
+        for (int scan = 0; scan < query.scans().size(); scan++) {
+            rows = LongMath.saturatedAdd(rows, expectedRows(compiled, query, scan));
         }
         return rows;
     }
 
-    static long expectedRows(Scan scan) {
-        return scan.sweeps() ? Long.MAX_VALUE : scan.estimatedRows();
+    static long expectedRows(CompiledQuery compiled, BoundQuery query, int index) {
+        Scan scan = query.scans().get(index);
+        return scan.sweeps()
+                ? Long.MAX_VALUE
+                : Math.min(scan.estimatedRows(), compiled.stopsEarly(index) ? PREFIX_ROWS : Long.MAX_VALUE);
     }
 
     /**
@@ -111,8 +117,9 @@ public final class JavaRuns {
         HeldRows rows = engine.inJava(running, () -> {
             start[0] = System.nanoTime();
             Choice choice = StreamChoice.of(compiled, query, maxRows(query));
-            Size expected = sizeOf(query, choice);
-            if (expected.compareTo(most) > 0 || (gainsFromThreads(query, choice) && standsBack.getAsBoolean())) {
+            Size expected = sizeOf(compiled, query, choice);
+            if (expected.compareTo(most) > 0
+                    || (gainsFromThreads(compiled, query, choice) && standsBack.getAsBoolean())) {
                 found[0] = expected;
                 return null;
             } else if (choice != null && choice.isHeavy()) {
@@ -120,7 +127,7 @@ public final class JavaRuns {
                 return null;
             }
             running.allowForStreamed(choice == null ? 0 : choice.streamedRows());
-            running.expectRows(choice == null ? expectedRows(query) : choice.cost());
+            running.expectRows(choice == null ? expectedRows(compiled, query) : choice.cost());
             HeldRows answer = attempt(compiled, query, choice);
             if (answer != null) {
                 found[0] = expected == Size.SMALL && running.hasProvedLarge() ? Size.SLOW : expected;

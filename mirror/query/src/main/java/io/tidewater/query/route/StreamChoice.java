@@ -57,7 +57,7 @@ final class StreamChoice {
     /** Null if it has nothing to stream. */
     static @Nullable Choice of(CompiledQuery compiled, BoundQuery query, long maxRows) {
         List<Scan> scans = query.scans();
-        long all = JavaRuns.expectedRows(query);
+        long all = JavaRuns.expectedRows(compiled, query);
         Streams streams = all < FEW_ROWS
                 ? null
                 : compiled.streams(scans::get, scan -> scan.estimatedRows() >= FEW_ROWS && !scan.awaitsIndex());
@@ -72,7 +72,7 @@ final class StreamChoice {
         for (int index = 0; index < scans.size(); index++) {
             Scan scan = scans.get(index);
             if (!streams.covers(index)) {
-                others = LongMath.saturatedAdd(others, JavaRuns.expectedRows(scan));
+                others = LongMath.saturatedAdd(others, JavaRuns.expectedRows(compiled, query, index));
                 continue;
             } else if (streams.contains(index)) {
                 streamed += scan.estimatedRows();

@@ -76,6 +76,22 @@ class IdleNodeTest {
     }
 
     @Test
+    void aScanThatALimitEndsStaysInJavaHoweverManyRowsItHas() throws SQLException {
+        double before = server.metrics.counter("duckdb_runs").count();
+
+        try (Connection limited = server.connectWith("options=-c%20tidewater.java_rows=100000")) {
+            assertThat(rows(limited, "SELECT count(*) FROM (SELECT FROM numbers WHERE n % 3 = 0 LIMIT 1000) some_rows"))
+                    .containsExactly("1000");
+            assertThat(rows(limited, "SELECT EXISTS (SELECT FROM numbers WHERE n % 7 = 0)::int"))
+                    .containsExactly("1");
+            assertThat(server.metrics.counter("duckdb_runs").count()).isEqualTo(before);
+
+            assertThat(rows(limited, "SELECT EXISTS (SELECT FROM numbers WHERE n % 7 = 8)::int"))
+                    .containsExactly("0");
+        }
+    }
+
+    @Test
     void tooManyGroupsForItsThreadsStillGetAnAnswerThatOnlyJavaHas() throws SQLException {
         String groups = "SELECT n / 2, sum((9e37 + n)::numeric(38)) AS total FROM numbers GROUP BY 1";
 
