@@ -435,7 +435,8 @@ final class PlanCompiler {
         Operator joined = new JoinCompiler(this).compile(select.from(), select.where(), correlated);
         Operator rows = joined;
         List<Projection> windows = takeOut(values, Aggregate.class::isInstance);
-        boolean countsAtTop = !windows.isEmpty() && !correlated
+        boolean countsAtTop = !windows.isEmpty()
+                && !correlated
                 && isTopN(select)
                 && windows.stream().allMatch(PlanCompiler::countsAllRows)
                 && values.stream()
