@@ -7,7 +7,7 @@ import java.util.function.LongSupplier;
 
 /**
  * What a shape costs and what it saves, in nanoseconds of work. Waiting is none, or a slow node would build ever more. Only a
- * {@linkplain Policy#commonGap common} or {@linkplain #isCostly costly} shape may cost more than it saves.
+ * {@linkplain Policy#commonGap common}  shape may cost more than it saves.
  */
 final class Account {
     /** After a shape has failed to pay, its query must run for so many times the loss before the next try. */
@@ -22,13 +22,11 @@ final class Account {
     /** A build may take so many times what was paid for it in advance. */
     private static final int BUILD_OVERRUN = 100;
 
-    static final long COSTLY_NANOS = Duration.ofMillis(500).toNanos();
+    /** So many times as frequent as a common shape must be. */
+    private static final int DOMINANCE = 5;
 
-    /** A scan of fewer takes so long only on a node that is cold or overloaded. */
-    static final long COSTLY_ROWS = 4_000_000;
-
-    /** The runs of a costly shape may be minutes apart, so it can save up what so many are worth. */
-    private static final int COSTLY_RUNS_SAVED = 4;
+    /** A run is slow if so many of its kind take {@link Policy#minSpent}. */
+    private static final int SLOW_RUNS_TO_SPEND = 25;
 
     private static final Duration DEMAND_MEMORY = Duration.ofSeconds(20);
 
@@ -36,7 +34,6 @@ final class Account {
 
     private final Policy policy;
     private final Frequency frequency;
-    private long rowsOfEachScan;
     private long hits;
     private long misses;
     private long upkeepNanos;
@@ -75,22 +72,14 @@ final class Account {
         return frequency.gap() <= policy.commonGap();
     }
 
-    synchronized void scansRead(long rows) {
-        rowsOfEachScan = rows;
-    }
-
-    /** Whether each scan reads all of the shape's rows, and takes so long that others queue behind it. */
-    synchronized boolean isCostly() {
-        return rowsOfEachScan >= COSTLY_ROWS && plainNanos >= COSTLY_NANOS;
-    }
-
-    /** Whether the time that it spares its clients counts too. */
-    synchronized boolean mayCostMore() {
-        return isCommon() || isCostly();
+    /** Whether its scans are so many, and so slow, that they decide far more than the node's p99. */
+    synchronized boolean isDominant() {
+        return frequency.gap() * DOMINANCE <= policy.commonGap()
+                && meanNanos() * SLOW_RUNS_TO_SPEND >= policy.minSpent().toNanos();
     }
 
     private int worthOfAScan() {
-        return mayCostMore() ? WORTH_OF_A_COMMON_SCAN : 1;
+        return isCommon() ? WORTH_OF_A_COMMON_SCAN : 1;
     }
 
     /** A part of a statement saves nothing if the rest of it is what takes the time. */
@@ -145,9 +134,9 @@ final class Account {
         spent = 0;
     }
 
-    /** DuckDB took this long for a run. Java might have taken less, so it raises only a common or costly shape's savings. */
+    /** DuckDB took this long for a run. Java might have taken less, so it raises only a common shape's savings. */
     synchronized void checked(long nanos) {
-        timed(mayCostMore() ? nanos : Math.min(nanos, plainNanos));
+        timed(isCommon() ? nanos : Math.min(nanos, plainNanos));
     }
 
     private void timed(long nanos) {
@@ -156,8 +145,8 @@ final class Account {
 
     /** Whether running the query has by now cost about what building the shape from so many rows would. */
     synchronized boolean justifies(long rows) {
-        return runs >= (isCostly() ? Math.ceilDiv(policy.minRuns(), 4) : policy.minRuns())
-                && paid() * (isCostly() ? WORTH_OF_A_COMMON_SCAN : 1)
+        return runs >= policy.minRuns()
+                && paid()
                         >= Math.max(
                                 policy.minSpent().toNanos(),
                                 rows * policy.buildPerRow().toNanos());
@@ -172,8 +161,7 @@ final class Account {
     }
 
     private long maxCredit() {
-        long scans = Math.max(
-                policy.credit().toNanos() / WORTH_OF_A_COMMON_SCAN, isCostly() ? COSTLY_RUNS_SAVED * plainNanos : 0);
+        long scans = policy.credit().toNanos() / WORTH_OF_A_COMMON_SCAN;
         return Math.max(scans * worthOfAScan(), advance);
     }
 

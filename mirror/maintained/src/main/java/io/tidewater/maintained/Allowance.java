@@ -21,13 +21,5 @@ interface Allowance extends Cancellation {
     /** See {@link Reach#grain}. It stays the same. */
     long grain();
 
-    HeldKeys keys();
-
-    /** Whether rows that would take so much heap are better given up for {@link Spans}. */
-    boolean sparesRows(long bytes);
-
-    /** Whether that has clearly ceased to be so. */
-    boolean needsRows(long bytes);
-
     TableRows open(Split split);
 }

@@ -1,6 +1,5 @@
 package io.tidewater.maintained;
 
-import com.google.common.base.Preconditions;
 import com.google.common.collect.Sets;
 import io.tidewater.base.Work;
 import io.tidewater.dialect.plan.Comparison;
@@ -219,16 +218,16 @@ final class BestKeeper implements Keeper {
     }
 
     private void offerRows(RowBlock block, Function<Object, @Nullable Draft> drafts) {
-        Computed keys = layout.keys(block, shape, null);
+        Layout.Keys keys = layout.keys(block, shape);
         List<@Nullable Draft> ofKeys = new ArrayList<>();
         for (Object key : keys.values()) {
-            Preconditions.checkState(!Computed.isFailure(key), "a row has a key that cannot be read");
+
             ofKeys.add(key == null ? null : drafts.apply(key));
         }
         List<Slot> slots = table.table.used();
         for (int i = 0; i < block.size(); i++) {
             int row = i;
-            Draft draft = ofKeys.get(keys.rows().ids[row]);
+            Draft draft = ofKeys.get(keys.rows().ofRows()[row]);
             if (draft != null && draft.takes(layout.value(block, row, slots.get(orderPlace)))) {
                 @Nullable Object[] values = new Object[slots.size()];
                 Arrays.setAll(values, column -> layout.value(block, row, slots.get(column)));
@@ -282,7 +281,7 @@ final class BestKeeper implements Keeper {
         draftedBytes = 0;
         reportedBytes = 0;
         Map<Object, Buffer> now = buffers;
-        return (question, _, _) -> {
+        return (question, _) -> {
             List<@Nullable Object[]> rows = new ArrayList<>();
             for (Object key : question.keys()) {
                 Buffer buffer = now.get(key);

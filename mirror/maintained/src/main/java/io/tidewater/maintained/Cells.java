@@ -6,10 +6,14 @@ import io.tidewater.dialect.shape.Shape;
 import io.tidewater.dialect.shape.Shape.Fold;
 import io.tidewater.dialect.type.Kind;
 import io.tidewater.dialect.type.SqlType;
+import io.tidewater.executor.vector.LongValues;
+import io.tidewater.executor.vector.Representation;
+import io.tidewater.executor.vector.Vector;
 import io.tidewater.table.schema.ValueOrder;
-import io.tidewater.table.vector.Bits;
 import java.math.BigDecimal;
+import java.util.Arrays;
 import java.util.List;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -44,61 +48,74 @@ final class Cells {
         form = new Entries.Form(sums, last - sums, grain);
     }
 
-    /** Whether the total is the number of rows. */
-    boolean hasNoCell(int total) {
-        return values[total] == 0;
+    /** For each cell, its value in each row of a block. */
+    long[][] of(Function<Expr, Vector> computed) {
+        long[][] columns = new long[form.width() - 1][];
+        for (int total = 0; total < totals.size(); total++) {
+            Shape.Total spec = totals.get(total);
+            Expr argument = spec.filter().equals(Core.TRUE)
+                    ? spec.argument()
+                    : Core.when(
+                            spec.filter(),
+                            spec.argument(),
+                            Expr.nothing(spec.argument().type()));
+            if (values[total] != 0) {
+                fill(columns, total, computed.apply(argument));
+            }
+        }
+        return columns;
     }
 
-    /**
-     * Makes the columns of a total's cells.
-     *
-     * @param encoded its argument in each row
-     * @param absent a bit for each row that adds nothing to it
-     * @param failed gets a bit for each row whose value no cells can hold
-     */
-    void fill(long[][] columns, int total, long[] encoded, long[] absent, long[] failed) {
+    private void fill(long[][] columns, int total, Vector terms) {
         Fold fold = totals.get(total).fold();
+        int size = terms.size();
         if (counts[total] != 0) {
-            long[] present = new long[encoded.length];
-            for (int row = 0; row < present.length; row++) {
-                present[row] = Bits.get(absent, row) ? 0 : 1;
-            }
-            columns[counts[total] - 1] = present;
+            columns[counts[total] - 1] = new long[size];
+            Arrays.setAll(columns[counts[total] - 1], row -> terms.isNull(row) ? 0 : 1);
         }
         if (fold.addsFloats()) {
             for (int limb = 0; limb < FloatLimbs.COUNT; limb++) {
-                columns[values[total] - 1 + limb] = new long[encoded.length];
+                columns[values[total] - 1 + limb] = new long[size];
             }
-            for (int row = 0; row < encoded.length; row++) {
-                if (!Bits.get(absent, row)
-                        && !FloatLimbs.cut(ValueOrder.FLOATS.unrank(encoded[row]), columns, values[total] - 1, row)) {
-                    Bits.set(failed, row);
+            for (int row = 0; row < size; row++) {
+                if (!terms.isNull(row)
+                        && !FloatLimbs.cut(((LongValues) terms).values()[row], columns, values[total] - 1, row)) {
+                    throw Layout.cannotKeepRow();
                 }
             }
-        } else if (fold != Fold.COUNT && fold != Fold.MAX && Bits.count(absent) == 0) {
-            columns[values[total] - 1] = encoded;
         } else if (fold != Fold.COUNT) {
-            long[] column = new long[encoded.length];
+            long[] column = encode(terms, totals.get(total).slot().type().scale());
             long none = fold == Fold.SUM ? 0 : Long.MAX_VALUE;
             long flip = fold == Fold.MAX ? -1 : 0;
-            for (int row = 0; row < column.length; row++) {
-                column[row] = Bits.get(absent, row) ? none : encoded[row] ^ flip;
+            for (int row = 0; row < size; row++) {
+                column[row] = terms.isNull(row) ? none : column[row] ^ flip;
             }
             columns[values[total] - 1] = column;
         }
     }
 
-    long encode(Object value, int total) {
-        Shape.Total spec = totals.get(total);
-        return spec.fold() == Fold.COUNT
-                ? 0
-                : switch (value) {
-                    case Boolean truth -> truth ? 1 : 0;
-                    case Double number -> ValueOrder.FLOATS.rank(Double.doubleToLongBits(number));
-                    case BigDecimal number ->
-                        number.scaleByPowerOfTen(spec.slot().type().scale()).longValueExact();
-                    default -> (Long) value;
-                };
+    /** New longs in the values' order: a float's rank, a numeric's digits at the scale, and for a date its microseconds. */
+    static long[] encode(Vector values, int scale) {
+        Representation form = values.representation();
+        if (values instanceof LongValues longs
+                && form != Representation.FLOAT
+                && form != Representation.DATE
+                && (form != Representation.DECIMAL || longs.scale() == scale)) {
+            return Arrays.copyOf(longs.values(), values.size());
+        }
+        long[] encoded = new long[values.size()];
+        Arrays.setAll(encoded, row -> switch (values.get(row)) {
+            case null -> 0;
+            case Long whole -> whole;
+            case BigDecimal number -> number.scaleByPowerOfTen(scale).longValueExact();
+            case Double number when form == Representation.FLOAT -> rankOf(number);
+            default -> throw Layout.cannotKeepRow();
+        });
+        return encoded;
+    }
+
+    private static long rankOf(double number) {
+        return ValueOrder.FLOATS.rank(Double.doubleToLongBits(number));
     }
 
     /** @param at where a group's totals begin */
@@ -118,7 +135,7 @@ final class Cells {
         if (spec.fold().addsFloats()) {
             double sum = FloatLimbs.sum(all, at + values[total])
                     .toFloat(spec.slot().type().is(Kind.FLOAT4));
-            return encode(spec.fold() == Fold.FLOAT_SUM ? sum : sum / (double) all[at + counts[total]], total);
+            return rankOf(spec.fold() == Fold.FLOAT_SUM ? sum : sum / (double) all[at + counts[total]]);
         }
         long cell = all[at + values[total]];
         return spec.fold() == Fold.MAX ? ~cell : cell;

@@ -1,128 +1,103 @@
 package io.tidewater.maintained;
 
 import io.tidewater.base.Work;
-import io.tidewater.dialect.plan.Core;
 import io.tidewater.dialect.plan.Expr;
-import io.tidewater.dialect.plan.Slot;
 import io.tidewater.dialect.shape.Shape;
-import io.tidewater.table.vector.Bits;
-import io.tidewater.table.vector.LongVector;
+import io.tidewater.dialect.value.Footprint;
+import io.tidewater.executor.key.Groups;
+import io.tidewater.executor.vector.LongValues;
+import io.tidewater.executor.vector.Representation;
+import io.tidewater.executor.vector.Vector;
 import io.tidewater.table.vector.RowBlock;
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.function.IntToLongFunction;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * What the rows of a block add to a shape's totals, column by column.
  *
- * @param keys null for a row that does not count
- * @param groups rows that share a number here have the same key too, and with a grain the same time
+ * @param groups rows of one have the same key too, and with a grain the same time
+ * @param tuples the values of each of those
  * @param cells for each cell of an entry, its value in each row
  */
-record Contributions(Computed keys, Computed groups, long[] times, long[][] cells) {
+record Contributions(Layout.Keys keys, Groups groups, List<@Nullable Object> tuples, long[] times, long[][] cells) {
     static Contributions of(RowBlock all, Shape shape, Shape.Totals content, Layout layout, Cells cells) {
-        // A bit for each row in which something has failed.
-        long[] failed = Bits.allocate(all.size());
         RowBlock block = all;
         for (Expr condition : shape.where()) {
-            Computed holds = layout.compute(block, condition);
-            long[] dropped = holds.where(value -> !Objects.equals(value, true));
-            addBits(failed, holds.where(Computed::isFailure), null);
-            if (dropped != null) {
-                for (int word = 0; word < dropped.length; word++) {
-                    dropped[word] &= ~failed[word];
-                }
-                int[] kept = Bits.clearBits(dropped, block.size());
-                block = block.take(kept);
-                failed = Objects.requireNonNullElse(Bits.take(failed, kept), Bits.allocate(kept.length));
-            }
+            block = TableChanges.select(block, layout.holds(block, condition));
         }
-
-        Work.charge((long) Long.BYTES * cells.form.stride() * block.size());
-        long[][] columns = new long[cells.form.width() - 1][];
-        for (int i = 0; i < content.totals().size(); i++) {
-            measure(block, content.totals().get(i), i, layout, cells, columns, failed);
-        }
-
         long[] times = new long[block.size()];
-        long[] untimed = null;
-        long[] lost = null;
         if (shape.window().isPresent()) {
-            Layout.Longs found = layout.longs(block, shape.window().get().value(), Long.class::cast);
-            times = found.values().values();
-            untimed = found.values().nulls();
-            lost = found.failed();
-        }
-        // A row whose time is unknown may be in any window, for ever.
-        for (int row = 0; lost != null && row < times.length; row++) {
-            times[row] = Bits.get(lost, row) ? Long.MAX_VALUE : times[row];
+            // A row with no time is in no window.
+            Vector known = layout.compute(block, shape.window().get().value());
+            block = TableChanges.select(block, row -> !known.isNull(row));
+            Vector left = known.nulls() == null
+                    ? known
+                    : layout.compute(block, shape.window().get().value());
+            times = Cells.encode(left, 0);
         }
         long grain = cells.form.grain();
         times = grain == 1
                 ? times
                 : Arrays.stream(times).map(time -> coarse(time, grain)).toArray();
-        Computed keys = withoutNulls(layout.keys(block, shape, lost), untimed, lost);
+        return ofRows(block, times, shape, content, layout, cells);
+    }
 
-        List<Computed> parts = new ArrayList<>(layout.computeDistinct(block, content.groups()));
-        parts.add(new Computed(keys.rows(), Collections.nCopies(keys.values().size(), null)));
-        if (grain > 1) {
-            Numbering stretches = Numbering.of(LongVector.of(times));
-            parts.add(new Computed(stretches, Collections.nCopies(stretches.count(), null)));
+    private static Contributions ofRows(
+            RowBlock block, long[] times, Shape shape, Shape.Totals content, Layout layout, Cells cells) {
+        int size = block.size();
+        Work.charge((long) Long.BYTES * cells.form.stride() * size);
+        long[][] columns = cells.of(value -> layout.compute(block, value));
+        Layout.Keys keys = layout.keys(block, shape);
+        List<Vector> values = content.groups().stream()
+                .map(value -> layout.compute(block, value))
+                .toList();
+        List<Vector> apart = new ArrayList<>(values);
+        values.forEach(value -> looks(value).ifPresent(apart::add));
+        if (keys.rows().count() > 1) {
+            apart.add(numbers(size, row -> keys.rows().ofRows()[row]));
         }
-        Computed groups = Computed.combined(
-                block.size(),
-                parts,
-                Bits.count(failed) == 0 ? null : failed,
-                values -> Tuples.of(content.groups().size(), values));
-        return new Contributions(keys, groups, times, columns);
+        if (cells.form.grain() > 1) {
+            apart.add(numbers(size, row -> times[row]));
+        }
+        Groups groups = Groups.of(apart, size);
+        List<@Nullable Object> tuples = new ArrayList<>(groups.count());
+        for (int row : groups.firstRows()) {
+            tuples.add(Tuples.of(values.size(), i -> values.get(i).get(row)));
+            Work.charge(Footprint.of(tuples.getLast()));
+        }
+        return new Contributions(keys, groups, tuples, times, columns);
+    }
+
+    /** What tells equal values apart. A row must leave the very group that it came to, whichever rows are beside it. */
+    private static Optional<Vector> looks(Vector values) {
+        if (values.representation() == Representation.FLOAT) {
+            // Minus zero groups with zero, and which of the two the group shows is up to a scan.
+            if (IntStream.range(0, values.size()).anyMatch(row -> Objects.equals(values.get(row), -0.0))) {
+                throw Layout.cannotKeepRow();
+            }
+        } else if (values.representation() == Representation.DECIMAL
+                && !(values instanceof LongValues plain && plain.shownScales() == null)) {
+            return Optional.of(
+                    numbers(values.size(), row -> values.get(row) instanceof BigDecimal number ? number.scale() : 0));
+        }
+        return Optional.empty();
+    }
+
+    private static Vector numbers(int size, IntToLongFunction ofRow) {
+        long[] numbers = new long[size];
+        Arrays.setAll(numbers, ofRow);
+        return new LongValues(Representation.INTEGER, size, numbers, null);
     }
 
     /** An infinity stays what it is. */
     private static long coarse(long time, long grain) {
         return time == Long.MAX_VALUE || time < Long.MIN_VALUE + grain ? time : Math.floorDiv(time, grain) * grain;
-    }
-
-    private static void measure(
-            RowBlock block, Shape.Total total, int index, Layout layout, Cells cells, long[][] columns, long[] failed) {
-        long[] excluded = null;
-        if (!total.filter().equals(Core.TRUE)) {
-            Computed holds = layout.compute(block, total.filter());
-            excluded = holds.where(value -> !Objects.equals(value, true));
-            addBits(failed, holds.where(Computed::isFailure), null);
-        }
-        if (cells.hasNoCell(index)) {
-            return;
-        }
-        Layout.Longs values = total.fold() == Shape.Fold.COUNT && total.argument() instanceof Slot slot
-                ? new Layout.Longs(
-                        new LongVector(
-                                new long[block.size()],
-                                layout.column(block, slot).nulls()),
-                        null)
-                : layout.longs(block, total.argument(), value -> cells.encode(value, index));
-        addBits(failed, values.failed(), excluded);
-        long[] absent = Bits.allocate(block.size());
-        addBits(absent, excluded, null);
-        addBits(absent, values.values().nulls(), null);
-        cells.fill(columns, index, values.values().values(), absent, failed);
-    }
-
-    /** A row with no time is in no window, so it needs no key. */
-    private static Computed withoutNulls(Computed keys, long @Nullable [] untimed, long @Nullable [] lost) {
-        if (untimed == null) {
-            return keys;
-        }
-        Numbering rows = keys.rows().and(Numbering.of(new LongVector(new long[keys.rows().ids.length], untimed)));
-        return Computed.of(
-                rows, row -> Bits.get(untimed, row) && (lost == null || !Bits.get(lost, row)) ? null : keys.at(row));
-    }
-
-    private static void addBits(long[] bits, long @Nullable [] more, long @Nullable [] except) {
-        for (int word = 0; more != null && word < bits.length; word++) {
-            bits[word] |= more[word] & (except == null ? -1 : ~except[word]);
-        }
     }
 }

@@ -133,10 +133,6 @@ final class Entries {
         add(other.time(entry), other.count(entry), group, other.data, entry * stride + FIRST_CELL);
     }
 
-    void addUntimed(Entries other, int entry) {
-        add(0, other.count(entry), other.group(entry), other.data, entry * stride + FIRST_CELL);
-    }
-
     Entries renumbered(IntUnaryOperator groups) {
         var result = new Entries(form, size());
         for (int entry = 0; entry < size(); entry++) {

@@ -3,6 +3,7 @@ package io.tidewater.maintained;
 import com.google.common.math.LongMath;
 import io.tidewater.base.Work;
 import io.tidewater.dialect.plan.Expr;
+import io.tidewater.executor.key.KeyTable;
 import io.tidewater.scan.run.TableRows;
 import io.tidewater.table.filter.Filter;
 import io.tidewater.table.schema.Value;
@@ -14,10 +15,11 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.LongSummaryStatistics;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Gathers rows of a shape's first table, and hands them on in large blocks, with their partners at one position. */
@@ -86,24 +88,21 @@ final class Join implements Consumer<RowBlock> {
                 .toList();
         RowBlock found = lookUp(partner, keys);
         int missing = found.size() - 1;
-        KeyIndex index = KeyIndex.of(found.columns().subList(0, keys.size()));
+        int[] numbers = Layout.find(found.columns().subList(0, keys.size()), keys);
         int[] places = new int[rows.size()];
-        for (int row = 0; row < places.length; row++) {
-            int place = index.find(keys, row);
-            places[row] = place == KeyIndex.ABSENT ? missing : place;
-        }
+        Arrays.setAll(places, row -> numbers[row] < 0 ? missing : numbers[row]);
         RowBlock joined = beside(rows, take(found, places));
         if (partner.table.outer().isEmpty()) {
             return TableChanges.select(joined, row -> places[row] != missing);
         }
         List<Expr> on = partner.table.outer().get();
         for (Expr condition : on) {
-            Computed holds = layout.compute(joined, condition);
-            for (int row = 0; row < places.length; row++) {
-                if (places[row] != missing && Computed.isFailure(holds.at(row))) {
-                    throw new IllegalStateException("the condition of a left join fails for a row");
-                }
-                places[row] = Objects.equals(holds.at(row), true) ? places[row] : missing;
+            int[] paired = IntStream.range(0, places.length)
+                    .filter(row -> places[row] != missing)
+                    .toArray();
+            IntPredicate holds = layout.holds(joined.take(paired), condition);
+            for (int i = 0; i < paired.length; i++) {
+                places[paired[i]] = holds.test(i) ? places[paired[i]] : missing;
             }
         }
         return on.isEmpty() ? joined : beside(rows, take(found, places));
@@ -131,13 +130,13 @@ final class Join implements Consumer<RowBlock> {
         };
         int first = partner.columnIds.getFirst();
         if (keys.size() > 1) {
-            KeyIndex wanted = KeyIndex.of(keys);
-            rowsOf.apply(partner)
-                    .among(
-                            first,
-                            keys.getFirst(),
-                            block -> keep.accept(TableChanges.select(
-                                    block, row -> wanted.find(block.columns(), row) != KeyIndex.ABSENT)));
+            var wanted = new KeyTable();
+            var _ = wanted.add(Layout.asStored(keys));
+            KeyTable.Finder finder = wanted.finder();
+            rowsOf.apply(partner).among(first, keys.getFirst(), block -> {
+                int[] numbers = finder.find(Layout.asStored(block.columns().subList(0, keys.size())));
+                keep.accept(TableChanges.select(block, row -> numbers[row] >= 0));
+            });
         } else {
             denseRange(first, keys.getFirst())
                     .ifPresentOrElse(

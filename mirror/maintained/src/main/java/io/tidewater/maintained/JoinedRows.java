@@ -110,17 +110,17 @@ final class JoinedRows {
         if (changes.rewritten().size() > 0 || !leads.isEmpty()) {
             TableRows old = joined.rows(first, from, floor, taken);
             changes.replaced(old, before);
-            List<RowTest> earlier = new ArrayList<>();
+            List<Lead> earlier = new ArrayList<>();
             for (Lead lead : leads) {
                 old.among(first.columnId(lead.slot), lead.values, block -> {
-                    RowBlock kept = changes.withoutRewritten(block);
-                    RowBlock unchanged = TableChanges.select(kept, row -> noneHolds(earlier, kept, row));
+                    RowBlock unchanged = changes.withoutRewritten(block);
+                    for (Lead followed : earlier) {
+                        unchanged = without(unchanged, layout.column(unchanged, followed.slot), followed.values);
+                    }
                     before.accept(unchanged);
                     after.accept(unchanged);
                 });
-                KeyIndex values = KeyIndex.of(List.of(lead.values));
-                earlier.add(
-                        (block, row) -> values.find(List.of(layout.column(block, lead.slot)), row) != KeyIndex.ABSENT);
+                earlier.add(lead);
             }
         }
         changes.written(first.filter(floor), after);
@@ -128,30 +128,21 @@ final class JoinedRows {
         after.flush();
     }
 
-    private interface RowTest {
-        boolean holds(RowBlock block, int row);
-    }
-
-    private static boolean noneHolds(List<RowTest> tests, RowBlock block, int row) {
-        for (RowTest test : tests) {
-            if (test.holds(block, row)) {
-                return false;
-            }
-        }
-        return true;
-    }
-
     /** A pair that is written together is the rule, and looking for its row once more may mean reading cold files. */
     private Lead withoutOwnChanges(Lead lead, TableChanges changes) {
         if (!first.schema.keyColumnIds().equals(List.of(first.columnId(lead.slot)))) {
             return lead;
         }
-        KeyIndex changed = KeyIndex.of(List.of(changes.changedStarts()));
-        List<ColumnVector> values = List.of(lead.values);
         return new Lead(
                 lead.slot,
-                TableChanges.select(new RowBlock(values), row -> changed.find(values, row) == KeyIndex.ABSENT)
+                without(RowBlock.of(lead.values), lead.values, changes.changedStarts())
                         .column(0));
+    }
+
+    /** The rows whose value in the column is none of those. */
+    private static RowBlock without(RowBlock rows, ColumnVector column, ColumnVector values) {
+        int[] numbers = Layout.find(List.of(values), List.of(column));
+        return TableChanges.select(rows, row -> numbers[row] < 0);
     }
 
     /** Those of the first table's slots. */

@@ -27,12 +27,6 @@ final class JoinedTables {
         layout = new Layout(tables);
     }
 
-    void read(Tables at, long floor, Consumer<RowBlock> reader) {
-        Join join = join(at, floor, reader);
-        firstRows(at, floor).read(Filter.TRUE, join);
-        join.flush();
-    }
-
     /** Those of the first table that can be in the window. */
     TableRows firstRows(Tables at, long floor) {
         return rows(first, at, floor, towardWindow(at, floor));

@@ -14,12 +14,7 @@ interface Keeper {
     interface State {
         /** What the shape's finishing needs for one run, or null if the state cannot tell. */
         @Nullable
-        List<@Nullable Object[]> rows(Question question, Evaluator evaluator, Edges edges);
-
-        /** Whether that reads rows from the tables, and so may take a while. */
-        default boolean readsEdges(Question question) {
-            return false;
-        }
+        List<@Nullable Object[]> rows(Question question, Evaluator evaluator);
     }
 
     /** Takes in more of the rows, at the position that it stands at. A long build so never holds on to one snapshot. */

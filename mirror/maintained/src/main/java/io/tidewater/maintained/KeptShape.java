@@ -6,10 +6,7 @@ import io.tidewater.base.Environment;
 import io.tidewater.base.Position;
 import io.tidewater.base.Work;
 import io.tidewater.dialect.plan.Evaluator;
-import io.tidewater.dialect.shape.Shape;
 import io.tidewater.executor.operator.CompiledQuery;
-import io.tidewater.pgsql.PgException;
-import io.tidewater.pgsql.SqlState;
 import io.tidewater.scan.Cancellation;
 import io.tidewater.scan.cache.Waits;
 import io.tidewater.scan.snapshot.Snapshot;
@@ -32,11 +29,10 @@ import org.slf4j.LoggerFactory;
 public final class KeptShape implements Upkeep.Listener {
     private static final Logger LOG = LoggerFactory.getLogger(KeptShape.class);
 
-    /** How long a read waits for a state that is on its way, before it may take the plain path. */
+    /** How often a read that waits for its turn to scan looks for a state again. */
     private static final Duration PATIENCE = Duration.ofMillis(100);
 
-    private static final Duration MAX_PATIENCE = Duration.ofSeconds(2);
-
+    private static final Duration LEAST_WAIT = Duration.ofNanos(200_000);
     private static final int CROWD = 64;
     private static final Duration CROWD_PATIENCE = Duration.ofSeconds(10);
     private static final Duration LONGEST_SLEEP = Duration.ofSeconds(1);
@@ -88,6 +84,7 @@ public final class KeptShape implements Upkeep.Listener {
     private final MaintainedQueries node;
     private final Environment environment;
     private final Reach reach = new Reach();
+    private final RunRate rate = new RunRate();
     final Account account;
     private final Supplier<CompiledQuery> lastSteps;
 
@@ -96,7 +93,7 @@ public final class KeptShape implements Upkeep.Listener {
 
     private final Semaphore queueForScans = new Semaphore(CROWD);
 
-    /** The plain path could not carry all the runs that wait for a state, so only a few take it at once. */
+    /** One for each core. A further run would only queue behind those, and so waits for its state. */
     private final Semaphore scansWhileAwaited;
 
     private final AtomicInteger awaitingState = new AtomicInteger();
@@ -126,7 +123,7 @@ public final class KeptShape implements Upkeep.Listener {
         dueNanos = environment.nanoTime();
         int cores = Runtime.getRuntime().availableProcessors();
         scans = new Semaphore(Math.max(8, 2 * cores), true);
-        scansWhileAwaited = new Semaphore(Math.max(2, cores / 4));
+        scansWhileAwaited = new Semaphore(Math.max(2, cores));
         if (query.takesTooManyRows()) {
             bar("it takes over %d rows".formatted(BestKeeper.MAX_LIMIT));
         }
@@ -140,8 +137,8 @@ public final class KeptShape implements Upkeep.Listener {
         long start = environment.nanoTime();
         askedNanos = start;
         account.asked();
-        reach.rate.noteRun(start);
-        noteKeys(question, run);
+        rate.noteRun(start);
+        othersAreSmall = run.othersAreSmall();
         noteReach(question);
         // Otherwise the floor would pass the bound of a run that waits, which would then ask for a second shape.
         Cancellation waiting = run.query().and(() -> noteReach(question));
@@ -162,10 +159,9 @@ public final class KeptShape implements Upkeep.Listener {
                         run.moveOn().run();
                     }
                     long begun = run.query().workNanos();
-                    Optional<CompiledQuery.Result> rows =
-                            state != null && now.keys().cover(question)
-                                    ? rowsInTurn(state, question, run)
-                                    : Optional.empty();
+                    Optional<CompiledQuery.Result> rows = state != null
+                            ? run.inTurn().apply(() -> Work.ifAffordable(() -> rows(state, question, run)))
+                            : Optional.empty();
                     if (rows.isPresent()) {
                         T answer = found.apply(rows.get());
                         account.hit(run.query().workNanos() - begun, environment.nanoTime());
@@ -173,46 +169,23 @@ public final class KeptShape implements Upkeep.Listener {
                     }
                     untold = true;
                 } else if (!isCrowded()
-                        && ((states.isEmpty() && !isLong() && !account.isCostly())
-                                || environment.nanoTime() - start >= patienceNanos())
+                        && ((states.isEmpty() && !isLong()) || patienceNanos(start) <= 0)
                         && scansWhileAwaited.tryAcquire()) {
                     Optional<T> scanned = scan(run, plain, scansWhileAwaited, false);
                     if (scanned.isPresent()) {
                         return scanned.get();
                     }
                 } else {
-                    awaitState(now, snapshot.position(), waiting);
+                    awaitState(now, snapshot.position(), patienceNanos(start), waiting);
                 }
             }
             waiting.check();
         }
     }
 
-    private void noteKeys(Question question, Statement.Run run) {
-        othersAreSmall = run.othersAreSmall();
-        Upkeep now = upkeep;
-        if (now == null) {
-            if (othersAreSmall) {
-                reach.noteKeys(question);
-            }
-        } else if (now.keys().areAll() && isForLargeKeys()) {
-            drop(MOSTLY_SMALL);
-        } else if (!now.keys().areAll() && !othersAreSmall) {
-            drop("the other keys need a shape too");
-        }
-    }
-
-    /** A shape that is stored has all keys, since one node builds it for all and it outlasts their restarts. */
-    private boolean isForLargeKeys() {
-        return othersAreSmall
-                && !query.shape().keys().isEmpty()
-                && !(isLong() && query.canBeStored())
-                && !account.isCommon();
-    }
-
     private void noteReach(Question question) {
         if (!question.keys().isEmpty() && query.shape().window().isPresent()) {
-            reach.note(question, account.isCostly(), environment.nanoTime());
+            reach.note(question, environment.nanoTime());
         }
     }
 
@@ -222,11 +195,12 @@ public final class KeptShape implements Upkeep.Listener {
         return awaitingState.get() > CROWD;
     }
 
-    private void awaitState(Upkeep from, Position position, Cancellation cancellation) {
+    private void awaitState(Upkeep from, Position position, long patienceNanos, Cancellation cancellation) {
+        Duration wait = Duration.ofNanos(Math.clamp(Math.abs(patienceNanos), LEAST_WAIT.toNanos(), PATIENCE.toNanos()));
         awaitingState.incrementAndGet();
         try {
             var _ = Waits.inCrowd(
-                    environment, from.reaching(position), cancellation, isCrowded() ? CROWD_PATIENCE : PATIENCE);
+                    environment, from.reaching(position), cancellation, isCrowded() ? CROWD_PATIENCE : wait);
         } finally {
             awaitingState.decrementAndGet();
         }
@@ -246,30 +220,17 @@ public final class KeptShape implements Upkeep.Listener {
         }
     }
 
-    /** A scan would only slow the upkeep down, unless the wait has already been as long as the scan will be. */
-    private long patienceNanos() {
-        long scan = account.figures().plainNanos();
-        // A scan of all history that was cancelled took longer than it seems, and a client that gave up on it will
-        // again.
-        return isLong() || account.isCostly()
-                ? Math.max(2 * scan, PATIENCE.toNanos())
-                : Math.clamp(scan, PATIENCE.toNanos(), MAX_PATIENCE.toNanos());
-    }
-
-    /** Reading edges takes too long for the places of lookups. */
-    private Optional<CompiledQuery.Result> rowsInTurn(Keeper.State state, Question question, Statement.Run run) {
-        Supplier<Optional<CompiledQuery.Result>> rows = () -> Work.ifAffordable(() -> rows(state, question, run));
-        return state.readsEdges(question)
-                ? node.edgeReaders.inTurn(run.query(), rows)
-                : run.inTurn().apply(rows);
+    /** A run waits no longer than its scan would take. One of all history that was cancelled took longer than it seems. */
+    private long patienceNanos(long startNanos) {
+        return account.figures().plainNanos() * (isLong() ? 2 : 1) - (environment.nanoTime() - startNanos);
     }
 
     /** Null if the state cannot tell, or if something fails. The plain path knows which errors PostgreSQL raises. */
     private CompiledQuery.@Nullable Result rows(Keeper.State state, Question question, Statement.Run run) {
         Evaluator evaluator = run.evaluator();
-        var edges = new Edges(query, run.snapshot(), split -> node.openEdge(split, run.query()));
+
         try {
-            List<@Nullable Object[]> rows = state.rows(question, evaluator, edges);
+            List<@Nullable Object[]> rows = state.rows(question, evaluator);
             return rows == null ? null : lastSteps.get().finish(rows, evaluator);
         } catch (RuntimeException _) {
             return null;
@@ -318,49 +279,16 @@ public final class KeptShape implements Upkeep.Listener {
         account.scanStarted(costSoFar);
         long begun = run.query().workNanos();
         boolean answered = false;
-        boolean unserved = false;
+
         try {
             considerIfDue(run.snapshot());
             T answer = plain.get();
             answered = true;
             return answer;
-        } catch (PgException e) {
-            unserved = e.state() == SqlState.QUERY_CANCELED || e.state() == SqlState.INSUFFICIENT_RESOURCES;
-            throw e;
         } finally {
-            long nanos = run.query().workNanos() - begun;
-            account.scanEnded(
-                    costSoFar,
-                    unserved || nanos >= Account.COSTLY_NANOS ? weigh(run, nanos, unserved) : nanos,
-                    answered,
-                    environment.nanoTime());
+            account.scanEnded(costSoFar, run.query().workNanos() - begun, answered, environment.nanoTime());
             considerIfDue(run.snapshot());
         }
-    }
-
-    /** A scan that was refused, or ran out of time in a queue, has cost nothing and needs a shape all the more. */
-    private long weigh(Statement.Run run, long nanos, boolean unserved) {
-        try {
-            long rows = rowsOfEachScan(run.snapshot());
-            account.scansRead(rows);
-            return unserved && rows >= Account.COSTLY_ROWS
-                    ? Math.max(
-                            nanos,
-                            Math.max(
-                                    Account.COSTLY_NANOS,
-                                    rows * node.policy.buildPerRow().toNanos() / 2))
-                    : nanos;
-        } catch (RuntimeException _) {
-            // The run keeps its own outcome, and the next look at the shape reports this one.
-            return nanos;
-        }
-    }
-
-    /** Zero unless each scan reads all that a build would. With keys, an index may soon serve them instead. */
-    private long rowsOfEachScan(Snapshot at) {
-        return query.shape().keys().isEmpty() && query.shape().content() instanceof Shape.Totals && query.holdsAt(at)
-                ? query.rowsToBuild(at, reach.floor(), node.policy.builds())
-                : 0;
     }
 
     private void considerIfDue(Snapshot snapshot) {
@@ -378,6 +306,9 @@ public final class KeptShape implements Upkeep.Listener {
     private synchronized void consider(Snapshot snapshot) {
         if (upkeep != null || barred) {
             return;
+        } else if (rate.perSecond() * node.policy.longestGap().toSeconds() < 1) {
+            reason = wasDropped ? reason : "it runs too seldom";
+            return;
         }
         try {
             rowsToBuild = query.rowsToBuild(snapshot, reach.floor(), node.policy.builds());
@@ -392,7 +323,10 @@ public final class KeptShape implements Upkeep.Listener {
                 && (query.awaitsIndex(snapshot) || account.meanNanos() < FAST_BY_INDEX_NANOS)) {
             reason = Recurring.INDEXED;
             account.startOver();
-        } else if (isForLargeKeys() && query.shape().content() instanceof Shape.Best) {
+        } else if (!query.shape().keys().isEmpty()
+                && (othersAreSmall || query.hasIndex(snapshot))
+                && (othersAreSmall || !isLong())
+                && !account.isDominant()) {
             refused(MOSTLY_SMALL);
         } else if (isDue()) {
             startedNanos = now;
@@ -412,8 +346,7 @@ public final class KeptShape implements Upkeep.Listener {
         account.started();
         checkedNanos = environment.nanoTime();
         workedNanos = checkedNanos;
-        var started =
-                new Upkeep(query, node, isLong(), reach, isForLargeKeys() ? reach.takeKeys() : HeldKeys.ALL, this);
+        var started = new Upkeep(query, node, isLong(), reach, this);
         upkeep = started;
         node.start("shape-" + id, () -> keep(started, mayScan));
     }
@@ -422,8 +355,7 @@ public final class KeptShape implements Upkeep.Listener {
     ShapeBudget.Claim claim() {
         long now = environment.nanoTime();
         if (isRunning() && !isBuilding()) {
-            return new ShapeBudget.Claim(
-                    bytes(), account.scanCores(now), account.cores(), false, account.mayCostMore());
+            return new ShapeBudget.Claim(bytes(), account.scanCores(now), account.cores(), false, account.isCommon());
         }
         LastLife last = lastLife;
         LastLife expected = last != null && now - last.endedNanos < IDLE_NANOS
@@ -434,7 +366,7 @@ public final class KeptShape implements Upkeep.Listener {
                 account.scanCores(now),
                 expected.upkeepCores,
                 now - startedNanos < START_OF_BUILD_NANOS,
-                account.mayCostMore());
+                account.isCommon());
     }
 
     private void keep(Upkeep started, boolean mayScan) {
@@ -485,15 +417,13 @@ public final class KeptShape implements Upkeep.Listener {
         }
     }
 
-    /** It goes by the rows of all keys, which a scan for one tenant does not read. */
     private boolean isMisjudged() {
-        return !isForLargeKeys()
-                && node.mirror
-                        .latest(query.database())
-                        .filter(query::holdsAt)
-                        .map(now -> query.rowsToBuild(now, reach.floor(), node.policy.builds()))
-                        .filter(rows -> account.reconsider(rows * SCAN_NANOS_PER_ROW))
-                        .isPresent();
+        return node.mirror
+                .latest(query.database())
+                .filter(query::holdsAt)
+                .map(now -> query.rowsToBuild(now, reach.floor(), node.policy.builds()))
+                .filter(rows -> account.reconsider(rows * SCAN_NANOS_PER_ROW))
+                .isPresent();
     }
 
     @Override
@@ -559,12 +489,9 @@ public final class KeptShape implements Upkeep.Listener {
         return now != null && now.states().isEmpty();
     }
 
-    boolean answersAllKeys() {
+    boolean isBuilt() {
         Upkeep now = upkeep;
-        return now != null
-                && !now.isStopped()
-                && now.keys().areAll()
-                && !now.states().isEmpty();
+        return now != null && !now.isStopped() && !now.states().isEmpty();
     }
 
     boolean isBarred() {
@@ -584,10 +511,7 @@ public final class KeptShape implements Upkeep.Listener {
     /** Whether it is running, and keeps what the run needs. */
     boolean covers(Question question) {
         Upkeep now = upkeep;
-        return now != null
-                && now.floor() <= question.from()
-                && question.isAlignedTo(now.grain())
-                && now.keys().cover(question);
+        return now != null && now.floor() <= question.from() && question.isAlignedTo(now.grain());
     }
 
     long bytes() {

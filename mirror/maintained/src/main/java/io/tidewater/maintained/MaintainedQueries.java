@@ -14,10 +14,7 @@ import io.tidewater.dialect.plan.PlanKey;
 import io.tidewater.follow.Database;
 import io.tidewater.follow.Mirror;
 import io.tidewater.objects.ObjectStore;
-import io.tidewater.scan.Cancellation;
-import io.tidewater.scan.run.TableRows;
 import io.tidewater.scan.snapshot.Snapshot;
-import io.tidewater.scan.split.Split;
 import io.tidewater.table.schema.TableSchema;
 import java.lang.ref.WeakReference;
 import java.util.Comparator;
@@ -64,14 +61,6 @@ public final class MaintainedQueries implements AutoCloseable {
     final ShapeBudget budget;
     final LongAdder queries = new LongAdder();
 
-    final LongAdder edgeScans = new LongAdder();
-
-    /** The runs that may read their {@link Edges} at once. */
-    final Places edgeReaders;
-
-    /** The steps of builds that no crowd waits for. */
-    final Places rareBuilds;
-
     /** A statement lasts for as long as a plan has it, or one of its shapes runs. */
     private final Cache<Meaning, Statement> statements =
             Caffeine.newBuilder().weakValues().executor(Runnable::run).build();
@@ -102,8 +91,7 @@ public final class MaintainedQueries implements AutoCloseable {
         this.environment = environment;
         this.policy = policy;
         budget = new ShapeBudget(policy.memoryBytes(), policy.cores(), policy.leastUpkeepCores());
-        edgeReaders = new Places(policy.cores());
-        rareBuilds = new Places(policy.cores() / 2);
+
         STARTER.prestartCoreThread();
     }
 
@@ -150,7 +138,7 @@ public final class MaintainedQueries implements AutoCloseable {
     }
 
     public void register(Metrics metrics) {
-        metrics.watch("maintained_edge_scans", edgeScans::sum);
+
         metrics.watch(Gauges.SHAPES, running::size);
         metrics.watch(
                 Gauges.SHAPE_BUILDS,
@@ -160,22 +148,12 @@ public final class MaintainedQueries implements AutoCloseable {
                 () -> running.stream().mapToLong(KeptShape::bytes).sum());
     }
 
-    /** What the upkeep of all shapes has lately taken. */
-    public double upkeepCores() {
-        return running.stream().mapToDouble(shape -> shape.account.cores()).sum();
-    }
-
     public List<String> problems() {
         return wrong.stream()
                 .map(id -> "Maintained query %d gave another answer than a scan, and is no longer used. This is a bug:"
                                 .formatted(id)
                         + " please report it with this node's log, and set query.maintained_memory to 0.")
                 .toList();
-    }
-
-    TableRows openEdge(Split split, Cancellation run) {
-        edgeScans.increment();
-        return new TableRows(split, mirror.splitRunner().orElseThrow().caches(), run);
     }
 
     KeptShape newShape(Recurring query) {

@@ -12,8 +12,7 @@ import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The totals of one key at one position: in buckets by rising time, or in {@link Spans} once it keeps no rows. It never changes,
- * and shares most with the next.
+ * The totals of one key at one position, in buckets by rising time. It never changes, and shares most with the next.
  */
 final class Partition {
     private static final int OWN_BYTES = 256;
@@ -27,67 +26,41 @@ final class Partition {
     /** A bucket with minima is summed anew whenever it loses a row. */
     private static final int MAX_BUCKET_ROWS_WITH_MINIMA = 1024;
 
-    final Groups groups;
+    final GroupNumbers groups;
     final long bytes;
-    final Rollup.@Nullable View rollup;
     private final Entries.Form form;
     private final List<Bucket> buckets;
-    private final Spans spans;
     private final @Nullable Object[] tuples;
     private final int groupCount;
-    private final int failedGroup;
     private final long entries;
 
     /** @param groups empty */
-    Partition(Entries.Form form, Groups groups) {
-        this(form, groups, List.of(), Spans.NONE);
+    Partition(Entries.Form form, GroupNumbers groups) {
+        this(form, groups, List.of());
     }
 
     /** Takes over the list. */
-    private Partition(Entries.Form form, Groups groups, List<Bucket> buckets, Spans spans) {
-        this.spans = spans;
+    private Partition(Entries.Form form, GroupNumbers groups, List<Bucket> buckets) {
+
         this.form = form;
         this.groups = groups;
         this.buckets = buckets;
         tuples = groups.tuples();
         groupCount = groups.size();
-        rollup = groups.rollup();
-        failedGroup = groups.failed();
+
         long heap = OWN_BYTES + groups.bytes();
         long count = 0;
         for (Bucket bucket : buckets) {
             heap += bucket.bytes();
             count += bucket.size();
         }
-        for (Spans.Span span : spans.all()) {
-            heap += span.totals().bytes();
-            count += span.totals().size();
-        }
+
         bytes = heap;
         entries = count;
     }
 
     boolean isEmpty() {
         return entries == 0;
-    }
-
-    /** About how many it stands for. */
-    long rows() {
-        return hasSpans() ? spans.rows() : entries;
-    }
-
-    boolean hasSpans() {
-        return !spans.all().isEmpty();
-    }
-
-    /** The times within the bounds that {@link #totals} leaves out. */
-    List<Spans.Range> edges(long from, long to) {
-        return spans.edges(from, to);
-    }
-
-    /** See {@link Groups#failed}. */
-    int failedGroup() {
-        return failedGroup;
     }
 
     @Nullable
@@ -102,7 +75,7 @@ final class Partition {
         for (Bucket bucket : buckets) {
             bucket.addTo(totals, from, to);
         }
-        spans.addTo(totals, from, to);
+
         return totals;
     }
 
@@ -117,15 +90,6 @@ final class Partition {
     Partition summedWith(Entries more) {
         Bucket only = buckets.isEmpty() ? Bucket.empty(form) : buckets.getFirst();
         return with(List.of(only.summedWith(more, groups.size())));
-    }
-
-    /** Like {@link #plus}, but it keeps no rows from now on. */
-    Partition inSpansPlus(Entries more, long floor, int leastSpans) {
-        var next = new Spans(spans.all(), leastSpans);
-        for (Bucket bucket : buckets) {
-            next = next.plus(bucket.rows().netted(floor), floor);
-        }
-        return with(List.of(), next.plus(more, floor));
     }
 
     Partition plus(Entries more, long floor) {
@@ -155,9 +119,7 @@ final class Partition {
 
     /** Itself, unless much of what it holds is below the floor. */
     Partition above(long floor) {
-        if (hasSpans()) {
-            return spans.all().getFirst().last() >= floor ? this : inSpansPlus(new Entries(form), floor, spans.least());
-        }
+
         Bucket oldest = buckets.getFirst();
         if (oldest.first() / 2 + oldest.last() / 2 >= floor) {
             return this;
@@ -223,20 +185,16 @@ final class Partition {
         return parts;
     }
 
-    private Partition with(List<Bucket> next) {
-        return with(next, Spans.NONE);
-    }
-
     /** Forgets the groups that have no entries, once they are the most. */
-    private Partition with(List<Bucket> next, Spans nextSpans) {
-        var same = new Partition(form, groups, next, nextSpans);
+    private Partition with(List<Bucket> next) {
+        var same = new Partition(form, groups, next);
         if (groups.size() <= 2 * same.entries + BUCKET_COST) {
             return same;
         }
-        Groups fewer = groups.emptied();
+        GroupNumbers fewer = new GroupNumbers();
         IntUnaryOperator numbers = group -> fewer.number(same.tuple(group));
         List<Bucket> renumbered =
                 next.stream().map(bucket -> bucket.renumbered(numbers)).toList();
-        return new Partition(form, fewer, renumbered, nextSpans.renumbered(numbers));
+        return new Partition(form, fewer, renumbered);
     }
 }

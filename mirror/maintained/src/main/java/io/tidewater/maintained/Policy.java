@@ -15,7 +15,7 @@ import java.time.Duration;
  * @param commonGap a shape is common if at least one in so many of the node's queries is a run of it
  * @param credit how far a shape's upkeep may exceed what it saves before it is dropped
  * @param checkPause the least time between two answers that are also computed the plain way
- * @param costlyStep a shape that is seldom asked rests after a step of so long. Each meets all recent row groups, however few its changes.
+ * @param longestGap the mean time between a query's runs on this node, above which it is scanned however long that takes
  */
 public record Policy(
         long memoryBytes,
@@ -28,7 +28,7 @@ public record Policy(
         Duration credit,
         Duration checkPause,
         Builds builds,
-        Duration costlyStep) {
+        Duration longestGap) {
     /**
      * @param longRows a build of more rows waits for others like it, gives way to an index, and is stored
      * @param threads the most that one build uses
@@ -36,8 +36,6 @@ public record Policy(
      * @param round how long a build reads one snapshot before it moves to the newest
      * @param checkpointPeriod how often a stored shape is stored anew
      * @param firstRowsRead how many rows the build of a query's first rows may read
-     * @param spanRows a key with fewer rows in its window always keeps them, and not just their {@link Spans}
-     * @param spans how many of those it has at least
      */
     public record Builds(
             long longRows,
@@ -45,11 +43,9 @@ public record Policy(
             int groupsPerStep,
             Duration round,
             Duration checkpointPeriod,
-            long firstRowsRead,
-            long spanRows,
-            int spans) {
+            long firstRowsRead) {
         public static final Builds USUAL =
-                new Builds(50_000_000, 8, 32, Duration.ofSeconds(2), Duration.ofSeconds(10), 16_000_000, 250_000, 128);
+                new Builds(50_000_000, 8, 32, Duration.ofSeconds(2), Duration.ofSeconds(10), 16_000_000);
     }
 
     public static Policy of(NodeContext context) {
@@ -66,6 +62,6 @@ public record Policy(
                 // Scans that came more often would be taken for a habit, and every new file be prepared for them.
                 Duration.ofSeconds(15),
                 Builds.USUAL,
-                Duration.ofMillis(10));
+                Duration.ofSeconds(2));
     }
 }

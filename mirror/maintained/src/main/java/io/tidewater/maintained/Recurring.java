@@ -2,7 +2,6 @@ package io.tidewater.maintained;
 
 import com.google.common.hash.Hashing;
 import io.tidewater.dialect.plan.Evaluator;
-import io.tidewater.dialect.plan.Expr;
 import io.tidewater.dialect.shape.Shape;
 import io.tidewater.dialect.shape.ShapeText;
 import io.tidewater.follow.Database;
@@ -28,6 +27,9 @@ record Recurring(Statement statement, Database database, Shape shape, List<Table
 
     private static final double MOSTLY = 0.9;
 
+    /** Of checkpoints, for builds that have no version. */
+    private static final String FORM = "2";
+
     String sql() {
         return statement.sql;
     }
@@ -37,7 +39,7 @@ record Recurring(Statement statement, Database database, Shape shape, List<Table
     }
 
     Keeper keeper(Allowance allowance) {
-        List<TableReader> readers = readers(allowance.keys(), Long.MAX_VALUE);
+        List<TableReader> readers = readers();
         return switch (shape.content()) {
             case Shape.Totals totals -> new TotalsKeeper(shape, totals, readers, allowance);
             case Shape.Best best -> new BestKeeper(shape, best.order(), readers.getFirst(), allowance);
@@ -76,6 +78,7 @@ record Recurring(Statement statement, Database database, Shape shape, List<Table
         out.writeList(
                 List.of(
                         String.valueOf(Recurring.class.getPackage().getImplementationVersion()),
+                        FORM,
                         database.name(),
                         statement.meaning,
                         ShapeText.of(shape, (Shape.Totals) shape.content())),
@@ -123,13 +126,9 @@ record Recurring(Statement statement, Database database, Shape shape, List<Table
     }
 
     private List<TableReader> readers() {
-        return readers(HeldKeys.ALL, Long.MAX_VALUE);
-    }
 
-    List<TableReader> readers(HeldKeys keys, long ceiling) {
-        List<Expr> ofKeys = keys.conditions(shape.keys());
         return IntStream.range(0, read.size())
-                .mapToObj(i -> new TableReader(shape, shape.tables().get(i), read.get(i), ofKeys, ceiling))
+                .mapToObj(i -> new TableReader(shape, shape.tables().get(i), read.get(i)))
                 .toList();
     }
 }

@@ -12,7 +12,7 @@ import java.util.Map;
  * processor time for them.
  */
 record ShapeBudget(long memoryBytes, double cores, double leastUpkeepCores) {
-    /** Up to this share of the budget, a common or costly shape may cost more than the scans that it replaces, since answers come sooner. */
+    /** Up to this share of the budget, a common shape may cost more than the scans that it replaces, since answers come sooner. */
     private static final double SPARE_SHARE = 1 / 3.0;
 
     /** Any other must be expected to save so many times its upkeep, which is only a guess. */
@@ -30,7 +30,7 @@ record ShapeBudget(long memoryBytes, double cores, double leastUpkeepCores) {
      * @param scanCores what its runs would take as scans
      * @param upkeepCores zero if that is not known yet
      * @param startsBuilding whether its build has begun so lately that its size may yet prove the estimate wrong
-     * @param mayCostMore see {@link Account#mayCostMore}
+     * @param mayCostMore whether it is {@linkplain Policy#commonGap common}
      */
     record Claim(long bytes, double scanCores, double upkeepCores, boolean startsBuilding, boolean mayCostMore) {
         double savedPerByte() {

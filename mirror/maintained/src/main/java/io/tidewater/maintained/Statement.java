@@ -137,9 +137,9 @@ public final class Statement {
                 : new Verdict(false, "not now, because " + report.reason());
     }
 
-    /** Whether a shape that holds all keys would answer the run. */
-    public boolean isKeptForAllKeys(Run run) {
-        if (shape == null || shapes.isEmpty() || shapes.values().stream().noneMatch(KeptShape::answersAllKeys)) {
+    /** Whether a shape would answer the run. */
+    public boolean isKept(Run run) {
+        if (shape == null || shapes.isEmpty() || shapes.values().stream().noneMatch(KeptShape::isBuilt)) {
             return false;
         }
         try {
@@ -147,7 +147,7 @@ public final class Statement {
             Shape set = withSwitches(shape, switched);
             Question question = Question.of(set, run.evaluator);
             KeptShape kept = choose(set, switched, question, run);
-            return kept != null && kept.answersAllKeys() && kept.covers(question);
+            return kept != null && kept.isBuilt() && kept.covers(question);
         } catch (NoShapeException | PgException _) {
             return false;
         }

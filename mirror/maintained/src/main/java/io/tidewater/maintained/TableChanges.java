@@ -1,6 +1,7 @@
 package io.tidewater.maintained;
 
 import io.tidewater.base.Work;
+import io.tidewater.executor.key.Groups;
 import io.tidewater.scan.ScanRequest;
 import io.tidewater.scan.run.TableRows;
 import io.tidewater.scan.snapshot.Snapshot;
@@ -142,13 +143,10 @@ final class TableChanges {
         }
         written(filter, block -> blocks.add(held(block)));
         RowBlock both = RowBlock.concat(blocks);
-        Numbering rows = both.columns().stream()
-                .map(Numbering::of)
-                .reduce(Numbering::and)
-                .orElseThrow();
+        Groups rows = Groups.of(Layout.asStored(both.columns()), both.size());
         int[] counts = new int[rows.count()];
-        Arrays.stream(rows.ids).forEach(id -> counts[id]++);
-        return select(RowBlock.of(both.column(0)), row -> counts[rows.ids[row]] == 1)
+        Arrays.stream(rows.ofRows(), 0, both.size()).forEach(id -> counts[id]++);
+        return select(RowBlock.of(both.column(0)), row -> counts[rows.ofRows()[row]] == 1)
                 .column(0);
     }
 

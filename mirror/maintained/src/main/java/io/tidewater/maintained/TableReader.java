@@ -1,6 +1,5 @@
 package io.tidewater.maintained;
 
-import com.google.common.collect.Streams;
 import io.tidewater.dialect.plan.Comparison;
 import io.tidewater.dialect.plan.Evaluator;
 import io.tidewater.dialect.plan.Expr;
@@ -23,11 +22,7 @@ final class TableReader {
     private final Optional<Expr> windowValue;
     private final Filter own;
 
-    /**
-     * @param ofKeys conditions that all joined rows meet which are to be kept
-     * @param ceiling rows whose window value is greater may be left out
-     */
-    TableReader(Shape shape, Shape.Table table, TableSchema schema, List<Expr> ofKeys, long ceiling) {
+    TableReader(Shape shape, Shape.Table table, TableSchema schema) {
         this.table = table;
         this.schema = schema;
         columnIds = Stream.concat(
@@ -39,11 +34,7 @@ final class TableReader {
         windowValue = shape.window()
                 .map(Shape.Window::value)
                 .filter(_ -> table.outer().isEmpty());
-        Stream<Expr> narrowing = ofKeys.stream()
-                .filter(condition -> table.outer().isEmpty() && ScanConditions.isExact(table.scan(), condition));
-        Stream<Expr> upper = windowValue.filter(_ -> ceiling < Long.MAX_VALUE).stream()
-                .map(value -> Comparison.AT_MOST.apply(value, new Expr.Constant(ceiling, value.type())));
-        own = filterOf(Streams.concat(table.filter().stream(), narrowing, upper).toList());
+        own = filterOf(table.filter());
     }
 
     int keyWidth() {

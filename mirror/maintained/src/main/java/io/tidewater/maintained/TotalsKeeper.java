@@ -4,6 +4,7 @@ import io.tidewater.dialect.plan.Expr;
 import io.tidewater.dialect.plan.Slot;
 import io.tidewater.dialect.shape.Shape;
 import io.tidewater.dialect.value.Footprint;
+import io.tidewater.executor.key.Groups;
 import io.tidewater.scan.snapshot.Snapshot;
 import io.tidewater.table.codec.ByteInput;
 import io.tidewater.table.schema.TableSchema;
@@ -26,9 +27,6 @@ final class TotalsKeeper implements Keeper {
     /** Keys that get no changes lose their old rows within so many steps. */
     private static final int STEPS_PER_SWEEP = 128;
 
-    /** Reading a key's edges may mean reading those of all keys, so one with less than this share of the rows keeps its own. */
-    private static final int LEAST_SHARE_FOR_SPANS = 64;
-
     private record Draft(Partition before, boolean isNew, Entries entries) {}
 
     private final Shape shape;
@@ -46,8 +44,6 @@ final class TotalsKeeper implements Keeper {
     private Iterator<Object> sweep = Collections.emptyIterator();
     private long floor = Long.MIN_VALUE;
     private long bytes;
-    private long heldRows;
-    private boolean hasSpans;
     private long waitingRows;
     private long waitingBytes;
 
@@ -88,9 +84,7 @@ final class TotalsKeeper implements Keeper {
 
     @Override
     public void advance(Tables from, Snapshot to, long newFloor) {
-        if (hasSpans && allowance.needsRows(bytesOfRows())) {
-            throw new RebuildException();
-        }
+
         floor = newFloor;
         rows.changes(from, to, floor, block -> add(block, -1), block -> add(block, 1));
         flush();
@@ -119,8 +113,8 @@ final class TotalsKeeper implements Keeper {
     }
 
     private synchronized void file(Contributions added, int sign) {
-        Numbering groups = added.groups().rows();
-        int[] keyIds = added.keys().rows().ids;
+        Groups groups = added.groups();
+        int[] keyIds = added.keys().rows().ofRows();
         long[] times = added.times();
         int[] counts = new int[added.keys().rows().count()];
         for (int row = 0; row < times.length; row++) {
@@ -129,7 +123,7 @@ final class TotalsKeeper implements Keeper {
         @Nullable Draft[] ofKeys = new Draft[counts.length];
         for (int id = 0; id < counts.length; id++) {
             Object key = added.keys().values().get(id);
-            if (key != null && counts[id] > 0 && allowance.keys().include(key)) {
+            if (key != null && counts[id] > 0) {
                 Draft draft = draft(key);
                 draft.entries.reserve(sumsRows ? 0 : counts[id]);
                 ofKeys[id] = draft;
@@ -138,10 +132,10 @@ final class TotalsKeeper implements Keeper {
         @Nullable Entries[] targets = new Entries[groups.count()];
         int[] numbers = new int[groups.count()];
         for (int id = 0; id < numbers.length; id++) {
-            Draft draft = ofKeys[keyIds[groups.firstRow(id)]];
+            Draft draft = ofKeys[keyIds[groups.firstRows()[id]]];
             if (draft != null) {
                 targets[id] = draft.entries;
-                numbers[id] = number(draft, added.groups().values().get(id));
+                numbers[id] = number(draft, added.tuples().get(id));
             }
         }
         if (sumsRows) {
@@ -156,14 +150,14 @@ final class TotalsKeeper implements Keeper {
     }
 
     private void fileRows(Contributions added, int sign, @Nullable Entries[] targets, int[] numbers) {
-        int[] ids = added.groups().rows().ids;
+        int[] ids = added.groups().ofRows();
         long[] times = added.times();
         long[][] columns = added.cells();
         boolean timed = shape.window().isPresent();
         for (int row = 0; row < ids.length; row++) {
             Entries target = targets[ids[row]];
             if (target != null && times[row] >= floor) {
-                long place = timed ? times[row] : place(added.groups().at(row), columns[columns.length - 1][row]);
+                long place = timed ? times[row] : place(added.tuples().get(ids[row]), columns[columns.length - 1][row]);
                 target.addRow(place, sign, numbers[ids[row]], columns, row);
             }
         }
@@ -171,7 +165,7 @@ final class TotalsKeeper implements Keeper {
     }
 
     private void fileSums(Contributions added, int sign, @Nullable Entries[] targets, int[] numbers) {
-        int[] ids = added.groups().rows().ids;
+        int[] ids = added.groups().ofRows();
         int width = cells.form.width();
         long[] sums = cells.form.noTotals(numbers.length);
         for (int id : ids) {
@@ -186,7 +180,7 @@ final class TotalsKeeper implements Keeper {
         }
         for (int id = 0; id < numbers.length; id++) {
             Entries target = targets[id];
-            long time = added.times()[added.groups().rows().firstRow(id)];
+            long time = added.times()[added.groups().firstRows()[id]];
             if (target != null && time >= floor) {
                 target.add(time, sums[id * width], numbers[id], sums, id * width + 1);
             }
@@ -200,7 +194,7 @@ final class TotalsKeeper implements Keeper {
     }
 
     private int number(Draft draft, @Nullable Object tuple) {
-        Groups groups = draft.before.groups;
+        GroupNumbers groups = draft.before.groups;
         long before = groups.bytes();
         int number = groups.number(tuple);
         waitingBytes += groups.bytes() - before;
@@ -212,7 +206,7 @@ final class TotalsKeeper implements Keeper {
         if (draft == null) {
             Partition before = partitions.get(key);
             draft = new Draft(
-                    before != null ? before : new Partition(cells.form, new Groups(Rollup.of(content))),
+                    before != null ? before : new Partition(cells.form, new GroupNumbers()),
                     before == null,
                     new Entries(cells.form));
             waitingBytes += before != null ? 0 : draft.before.bytes + Footprint.of(key);
@@ -222,41 +216,18 @@ final class TotalsKeeper implements Keeper {
     }
 
     private void flush() {
-        drafts.forEach((key, draft) -> put(key, draft.isNew ? null : draft.before, grown(key, draft)));
+        drafts.forEach((key, draft) -> put(
+                key,
+                draft.isNew ? null : draft.before,
+                keepsRows ? draft.before.plus(draft.entries, floor) : draft.before.summedWith(draft.entries)));
         drafts.clear();
         waitingRows = 0;
         waitingBytes = 0;
         allowance.hold(bytes);
     }
 
-    private Partition grown(Object key, Draft draft) {
-        if (!keepsRows) {
-            return draft.before.summedWith(draft.entries);
-        } else if (draft.before.hasSpans() || suitsSpans(key, draft.before.rows() + draft.entries.size())) {
-            hasSpans = true;
-            return draft.before.inSpansPlus(
-                    draft.entries, floor, allowance.builds().spans());
-        }
-        return draft.before.plus(draft.entries, floor);
-    }
-
-    /** A minimum cannot be subtracted, and a grain leaves few rows anyway. */
-    private boolean suitsSpans(Object key, long ofKey) {
-        return ofKey >= allowance.builds().spanRows()
-                && ofKey >= (heldRows + waitingRows) / LEAST_SHARE_FOR_SPANS
-                && cells.form.minima() == 0
-                && cells.form.grain() == 1
-                && allowance.keys().areAll()
-                && !Computed.isFailure(key)
-                && allowance.sparesRows(bytesOfRows());
-    }
-
-    private long bytesOfRows() {
-        return heldRows * cells.form.stride() * Long.BYTES;
-    }
-
     private void put(Object key, @Nullable Partition before, Partition partition) {
-        heldRows += partition.rows() - (before == null ? 0 : before.rows());
+
         bytes -= before == null ? 0 : before.bytes + Footprint.of(key);
         bytes += partition.isEmpty() ? 0 : partition.bytes + Footprint.of(key);
         partitions = partition.isEmpty() ? partitions.minus(key) : partitions.plus(key, partition);

@@ -8,7 +8,6 @@ import io.tidewater.dialect.shape.Shape;
 import io.tidewater.dialect.value.Footprint;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -29,21 +28,24 @@ record TotalsState(
     private static final int MAX_PRESELECTED = 1000;
 
     @Override
-    public @Nullable List<@Nullable Object[]> rows(Question question, Evaluator evaluator, Edges edges) {
-        if (question.from() < floor || !question.isAlignedTo(cells.form.grain()) || hasFailedKey(question)) {
+    public @Nullable List<@Nullable Object[]> rows(Question question, Evaluator evaluator) {
+        if (question.from() < floor || !question.isAlignedTo(cells.form.grain())) {
             return null;
         }
-        Summary summary = summary(question, edges);
-        if (summary == null || (content.deciding() < shown() && !areDistinct(summary))) {
+        List<Summary> ofKeys = new ArrayList<>(question.keys().size());
+        for (Object key : question.keys()) {
+            Partition found = partitions.get(key);
+            if (found != null) {
+                ofKeys.add(Summary.of(found, question, cells.form));
+            }
+        }
+        Summary summary = Summary.merged(ofKeys, cells.form);
+        if (content.deciding() < shown() && !areDistinct(summary)) {
             return null;
         }
         List<@Nullable Object[]> rows = new ArrayList<>();
         if (summary.present().length == 0 && content.deciding() == 0) {
-            var nothing = new Summary(
-                    new int[0],
-                    _ -> Tuples.of(shown(), _ -> null),
-                    cells.form.noTotals(1),
-                    new long[content.counted()][1]);
+            var nothing = new Summary(new int[0], _ -> Tuples.of(shown(), _ -> null), cells.form.noTotals(1));
             rows.add(row(nothing, 0));
         }
         for (int group : contenders(summary.present(), summary.totals(), evaluator)) {
@@ -52,53 +54,9 @@ record TotalsState(
         return rows;
     }
 
-    private @Nullable Summary summary(Question question, Edges edges) {
-        List<Partition> taken = new ArrayList<>(question.keys().size());
-        List<long[]> totals = new ArrayList<>(question.keys().size());
-        Map<Object, Edges.Wanted> cut = new HashMap<>();
-        for (Object key : question.keys()) {
-            Partition found = partitions.get(key);
-            if (found != null) {
-                taken.add(found);
-                totals.add(found.totals(question.from(), question.to()));
-                List<Spans.Range> ranges = found.hasSpans() ? found.edges(question.from(), question.to()) : List.of();
-                if (!ranges.isEmpty()) {
-                    cut.put(key, new Edges.Wanted(found, ranges, totals.getLast()));
-                }
-            }
-        }
-        if (!cut.isEmpty()) {
-            edges.addTo(cut, this);
-        }
-        return Summary.of(taken, totals, content, cells.form);
-    }
-
-    @Override
-    public boolean readsEdges(Question question) {
-        for (Object key : question.keys()) {
-            Partition found = partitions.get(key);
-            if (found != null && found.hasSpans()) {
-                return true;
-            }
-        }
-        return false;
-    }
-
     /** How many values of its own a group has in the answer. */
     private int shown() {
-        return content.groups().size() - content.counted();
-    }
-
-    /** A row whose key or time cannot be computed might be one that the run takes. */
-    private boolean hasFailedKey(Question question) {
-        Partition failed = partitions.get(Computed.FAILED);
-        long[] totals = failed == null ? new long[0] : failed.totals(question.from(), Long.MAX_VALUE);
-        for (int at = 0; at < totals.length; at += cells.form.width()) {
-            if (totals[at] > 0) {
-                return true;
-            }
-        }
-        return false;
+        return content.groups().size();
     }
 
     /** A group's rows may differ in what the query takes from any of them, and are then kept apart here. */
@@ -156,17 +114,15 @@ record TotalsState(
         int groups = shown();
         int totals = content.totals().size();
         Object tuple = summary.tuples().apply(group);
-        Work.charge(Footprint.OBJECT * (1L + totals + content.counted()) + (long) Long.BYTES * groups);
-        @Nullable Object[] row = new Object[groups + totals + content.counted()];
+        Work.charge(Footprint.OBJECT * (1L + totals) + (long) Long.BYTES * groups);
+        @Nullable Object[] row = new Object[groups + totals];
         for (int i = 0; i < groups; i++) {
             row[i] = Tuples.get(tuple, groups, i);
         }
         for (int i = 0; i < totals; i++) {
             row[groups + i] = cells.value(summary.totals(), group * cells.form.width(), i);
         }
-        for (int i = 0; i < content.counted(); i++) {
-            row[groups + totals + i] = summary.distinct()[i][group];
-        }
+
         return row;
     }
 }

@@ -31,24 +31,14 @@ import org.pcollections.TreePMap;
 /**
  * One life of a shape: builds it, and then follows the log on a thread of its own, which nothing waits for but the
  * shape's readers. It takes each batch as soon as the node has it, so a state is usually ready before it is served.
- * Only one that is seldom asked, and whose steps are costly, rests between them.
  */
 final class Upkeep implements Allowance {
     /** For reads that fixed their position a moment ago. */
     private static final int STATES_BEHIND = 4;
 
-    /** At this rate, reading each run's edges costs about as much as the heap for the rows would. */
-    private static final int MOST_RUNS_FOR_SPANS = 4;
-
-    /** No shape keeps rows that take over this share of the memory. */
-    private static final int MOST_SHARE_FOR_ROWS = 2;
-
     private static final int MAX_STOPS_FOR_CROWD = 2;
     private static final int BYTES_PER_CHANGED_KEY = 256;
     private static final Duration IDLE_WAIT = Duration.ofMillis(100);
-
-    /** The changes of so long are taken in within a fraction of a second, which the next reader waits for. */
-    private static final Duration REST = Duration.ofSeconds(4);
 
     private static final Duration LOOK_INTERVAL = Duration.ofMillis(500);
 
@@ -69,9 +59,7 @@ final class Upkeep implements Allowance {
     private final Environment environment;
     private final Policy policy;
     private final Reach reach;
-    private final Places rareBuilds;
     private final long grain;
-    private final HeldKeys keys;
     private final Listener listener;
     private final boolean isLong;
     private final @Nullable Checkpoints checkpoints;
@@ -83,12 +71,11 @@ final class Upkeep implements Allowance {
     private volatile @Nullable String stopped;
     private volatile long lookedNanos;
     private volatile OptionalLong scanningSince = OptionalLong.empty();
-    private volatile CompletableFuture<Void> asked = new CompletableFuture<>();
     private long cpuNanos;
 
     /** @param isLong whether its build would read so many rows that it is to be stored */
-    Upkeep(Recurring query, MaintainedQueries node, boolean isLong, Reach reach, HeldKeys keys, Listener listener) {
-        this.keys = keys;
+    Upkeep(Recurring query, MaintainedQueries node, boolean isLong, Reach reach, Listener listener) {
+
         this.query = query;
         this.isLong = isLong;
         this.reach = reach;
@@ -97,10 +84,10 @@ final class Upkeep implements Allowance {
         mirror = node.mirror;
         environment = node.environment;
         policy = node.policy;
-        rareBuilds = node.rareBuilds;
+
         lookedNanos = environment.nanoTime();
         floor = reach.floor();
-        checkpoints = isLong && query.canBeStored() && keys.areAll()
+        checkpoints = isLong && query.canBeStored()
                 ? new Checkpoints(node.store, mirror, environment, query, builds().checkpointPeriod())
                 : null;
     }
@@ -113,7 +100,7 @@ final class Upkeep implements Allowance {
     /** For a read that needs the state at this position. Completes when the states reach or pass it, or never will. */
     CompletableFuture<Void> reaching(Position position) {
         CompletableFuture<Void> reached = awaited.computeIfAbsent(position, _ -> new CompletableFuture<>());
-        asked.complete(null);
+
         wakeReaders();
         return reached;
     }
@@ -127,21 +114,6 @@ final class Upkeep implements Allowance {
         return grain;
     }
 
-    @Override
-    public HeldKeys keys() {
-        return keys;
-    }
-
-    @Override
-    public boolean sparesRows(long ofRows) {
-        return reach.rate.perSecond() < MOST_RUNS_FOR_SPANS || ofRows > policy.memoryBytes() / MOST_SHARE_FOR_ROWS;
-    }
-
-    @Override
-    public boolean needsRows(long ofRows) {
-        return reach.rate.perSecond() > 2 * MOST_RUNS_FOR_SPANS && !sparesRows(ofRows + ofRows / 4);
-    }
-
     long bytes() {
         return bytes;
     }
@@ -153,7 +125,6 @@ final class Upkeep implements Allowance {
     /** Any thread may call it. */
     synchronized void stop(String reason) {
         stopped = stopped == null ? reason : stopped;
-        asked.complete(null);
     }
 
     /**
@@ -223,22 +194,11 @@ final class Upkeep implements Allowance {
                 Snapshot oldest = outlook.snapshots().getFirst();
                 Optional.ofNullable(states.get(served)).ifPresent(state -> store(state, oldest));
             }
-            long before = cpuNanos;
             account(false);
             if (!filled) {
-                if (cpuNanos - before > policy.costlyStep().toNanos() && reach.rate.perSecond() < Reach.SELDOM) {
-                    rest();
-                }
+
                 environment.await(outlook.moved(), IDLE_WAIT);
             }
-        }
-    }
-
-    /** Lets changes gather, until a read waits for them. */
-    private void rest() {
-        asked = new CompletableFuture<>();
-        if (awaited.isEmpty()) {
-            environment.await(asked, REST);
         }
     }
 
@@ -375,7 +335,7 @@ final class Upkeep implements Allowance {
         long start = environment.nanoTime();
         scanningSince = OptionalLong.of(scanningSince.orElse(start));
         long round = builds().round().toNanos();
-        boolean isUrgent = reach.rate.perSecond() >= Reach.SELDOM;
+
         int threads = Math.clamp((long) policy.cores(), 1, Math.clamp(mostThreads, 1, builds().threads()));
         var stepNanos = new LongAdder();
         Supplier<Boolean> timed = () -> {
@@ -388,8 +348,7 @@ final class Upkeep implements Allowance {
         };
         try {
             environment.inParallel(Collections.nCopies(threads, timed), each -> {
-                while ((isUrgent ? each.get() : rareBuilds.inTurn(this, each))
-                        && environment.nanoTime() - start < round) {
+                while (each.get() && environment.nanoTime() - start < round) {
                     check();
                 }
                 return each;

@@ -102,24 +102,6 @@ class AccountTest {
         assertThat(account.figures().plainNanos()).isEqualTo(MILLI);
     }
 
-    @Test
-    void twoCostlyScansOfAllRowsEarnAShapeThatOutlastsTheGapsBetweenItsRuns() {
-        account = new Account(POLICY, () -> queries);
-        account.scansRead(100_000_000);
-        queries += 1_000_000;
-        scan(1, 2000 * MILLI);
-        assertThat(account.justifies(100_000_000)).isFalse();
-        scan(1, 2000 * MILLI);
-        assertThat(account.justifies(100_000_000)).isTrue();
-
-        account.started();
-        account.worked(MILLI, true, now);
-        assertThat(account.worked(30_000 * MILLI, false, now)).isTrue();
-        assertThat(account.worked(60_000 * MILLI, false, now))
-                .as("but not for ever")
-                .isFalse();
-    }
-
     private void scan(int runs, long nanos) {
         for (int run = 0; run < runs; run++) {
             LongSupplier scan = () -> 0;

@@ -30,6 +30,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 @Slow
 class MaintainedDifferentialTest {
     private static final int PANELS = 12;
+    private static final String FAILING_ROW = "a row that it cannot compute or add up";
     private static final int ROUNDS = Integer.getInteger("rounds", 40);
 
     private static TestPostgres postgres;
@@ -86,13 +87,16 @@ class MaintainedDifferentialTest {
             for (RandomPanel panel : panels) {
                 long before = node.hits();
                 Eventually.until("it is answered from its shape: " + panel.sql, () -> {
-                    return live.compare(panel, panel.parameters()) || node.hits() > before;
+                    return live.compare(panel, panel.parameters())
+                            || node.hits() > before
+                            || meetsFailingRow(node, panel);
                 });
             }
             assertThat(node.shapes.problems()).isEmpty();
             assertThat(node.shapes.reports())
                     .filteredOn(report -> report.reason().startsWith("it was dropped"))
-                    .allMatch(report -> report.reason().endsWith("a schema changed"));
+                    .allMatch(report -> report.reason().endsWith("a schema changed")
+                            || report.reason().endsWith(FAILING_ROW));
             System.out.printf(
                     "seed %d: %d of %d runs were maintained%n",
                     seed,
@@ -102,6 +106,13 @@ class MaintainedDifferentialTest {
                                     .mapToLong(KeptShape.Report::misses)
                                     .sum());
         }
+    }
+
+    /** Only a panel that divides may.  */
+    private static boolean meetsFailingRow(ShapedNode node, RandomPanel panel) {
+        return panel.sql.contains("100 / ")
+                && node.shapes.reports().stream()
+                        .anyMatch(report -> report.reason().endsWith(FAILING_ROW));
     }
 
     /** One of the mirror's databases, and one of PostgreSQL's that is kept at the same position. */

@@ -29,6 +29,7 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicLong;
@@ -135,45 +136,66 @@ class MaintainedQueriesTest {
     }
 
     @Test
-    void onlyRunsThatTakeARowWhichCannotBeKeptAreScanned() throws SQLException {
+    void aRowThatCannotBeKeptEndsTheShapeAndItsValuesAreNotShown() throws SQLException {
         start(follower, EAGER);
-        // With account 3 these have few decimals and no minus zero. With account 1 they do.
-        for (String total : List.of(
-                "sum(trim_scale(qty / (4.0 - account)))", "count(DISTINCT (account - 2) * (qty % 2)::float8)")) {
-            String sql = "SELECT %s FROM orders WHERE account = ?::int".formatted(total);
+        // With account 3 these can be computed, and have few decimals and no minus zero. With account 1 they do not.
+        Map<String, String> errors = Map.of(
+                "SELECT sum(trim_scale(qty / (4.0 - account))) FROM orders WHERE account = ?::int", "",
+                "SELECT DISTINCT (account - 2) * 0::float8 FROM orders WHERE account = ?::int", "",
+                "SELECT count(*) FROM orders WHERE 12 / (account - 1) = ?::int", "ERROR 22012");
+        errors.forEach((sql, error) -> {
             List<String> scanned = outcome(live, sql, List.of(1));
-            runUntilHit(sql);
-            long hits = node.hits();
-            assertThat(outcome(live, sql, List.of(1))).isEqualTo(scanned);
-            assertThat(node.hits()).isEqualTo(hits);
-        }
-    }
-
-    @Test
-    void aKeyThatCannotBeComputedForSomeRowGivesItsError() throws SQLException {
-        start(follower, EAGER);
-        String sql = "SELECT count(*) FROM orders WHERE 12 / (account - 1) = ?::int";
-        Eventually.until("it is maintained", () -> {
-            assertThat(outcome(live, sql, List.of(3))).containsExactly("ERROR 22012");
-            return node.shapes.reports().stream()
-                    .anyMatch(shape -> shape.state().equals("maintained"));
+            assertThat(scanned.getFirst().startsWith("ERROR") ? scanned.getFirst() : "")
+                    .isEqualTo(error);
+            Eventually.until("its shape is dropped", () -> {
+                assertThat(outcome(live, sql, List.of(1))).isEqualTo(scanned);
+                return node.shapes.reports().stream()
+                        .anyMatch(shape -> shape.sql().startsWith(sql.substring(0, 16))
+                                && shape.reason().endsWith("a row that it cannot compute or add up"));
+            });
         });
-        assertThat(outcome(live, sql, List.of(3))).containsExactly("ERROR 22012");
+        assertThat(node.hits()).isZero();
     }
 
     @Test
-    void aDeletedRowWithTheLeastBigintIsNotTakenForOneThatFails() throws SQLException {
+    void aRowThatFailsGivesItsErrorForAsLongAsItIsThere() throws SQLException {
         start(follower, EAGER);
         String sql = "SELECT count(*), sum(least(id, 0)), sum(100 / (qty + 1)) FROM orders WHERE account = ?::int";
-        history.putOrder(Long.MIN_VALUE, 77, 1);
         history.putOrder(1000, 77, 1);
-        history.putOrder(1001, 77, -1);
         runUntilHit(sql);
 
-        history.deleteOrder(Long.MIN_VALUE);
+        history.putOrder(1001, 77, -1);
         assertThat(outcome(live, sql, List.of(77))).containsExactly("ERROR 22012");
         history.deleteOrder(1001);
         assertThat(outcome(live, sql, List.of(77))).containsExactly("1|0|50");
+        runUntilHit(sql);
+    }
+
+    @Test
+    void aStatementThatRunsSeldomGetsNoShape() throws SQLException {
+        start(
+                follower,
+                new Policy(
+                        1 << 30,
+                        1000,
+                        0,
+                        1,
+                        Duration.ZERO,
+                        Duration.ZERO,
+                        Integer.MAX_VALUE,
+                        Duration.ofDays(1),
+                        Duration.ZERO,
+                        Policy.Builds.USUAL,
+                        Duration.ofSeconds(1)));
+
+        // However quickly they come, so few runs are less than one a second.
+        for (int run = 0; run < 7; run++) {
+            outcome(live, BY_ACCOUNT, List.of(3));
+        }
+
+        assertThat(node.shapes.reports())
+                .singleElement()
+                .satisfies(shape -> assertThat(shape.reason()).isEqualTo("it runs too seldom"));
     }
 
     @Test

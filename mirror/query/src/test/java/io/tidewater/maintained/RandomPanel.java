@@ -88,7 +88,7 @@ final class RandomPanel {
             from = "lines l " + join() + "orders o ON o.id = l.order_id";
             time = pick("o.at", "l.at");
             groups.addAll(List.of("l.sku", "l.sku", "l.n"));
-            totals.addAll(List.of("sum(l.price)", "max(l.price)", "sum(l.price * o.qty)", "count(DISTINCT l.sku)"));
+            totals.addAll(List.of("sum(l.price)", "max(l.price)", "sum(l.price * o.qty)", "count(l.sku)"));
             others.add(condition("l.n = ?::int", () -> random.nextInt(3)));
             if (random.nextBoolean()) {
                 from += " " + join() + "notes t ON t.n = l.n AND t.order_id = o.id";
@@ -178,8 +178,8 @@ final class RandomPanel {
                 "max(o.at)",
                 "min(o.due)",
                 "bool_or(o.rush)",
-                "count(DISTINCT o.account)",
-                "count(DISTINCT o.status) FILTER (WHERE o.rush)",
+                "count(o.account)",
+                "count(o.status) FILTER (WHERE o.rush)",
                 "min(o.amount::float8)",
                 "max(-o.qty::float4)",
                 "sum(o.qty::float8 / 8 - 0.25)",

@@ -19,7 +19,6 @@ import io.tidewater.table.access.AccessStore;
 import io.tidewater.testkit.MemoryStore;
 import io.tidewater.testkit.QueryExecutor;
 import io.tidewater.testkit.ResultRows;
-import io.tidewater.testkit.TestNodes;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
@@ -33,8 +32,8 @@ import org.postgresql.PGStatement;
 
 /** A query node that maintains whatever it can at once, and checks as many answers as it has time for. */
 public final class ShapedNode implements AutoCloseable {
-    /** Every build is long, takes as many rounds as it can, and is stored all the time. Few rows make spans. */
-    static final Policy.Builds PIECEMEAL = new Policy.Builds(0, 1, 1, Duration.ZERO, Duration.ofMillis(200), 200, 8, 3);
+    /** Every build is long, takes as many rounds as it can, and is stored all the time.  */
+    static final Policy.Builds PIECEMEAL = new Policy.Builds(0, 1, 1, Duration.ZERO, Duration.ofMillis(200), 200);
 
     public static final Policy EAGER = eager(Policy.Builds.USUAL);
 
@@ -43,10 +42,7 @@ public final class ShapedNode implements AutoCloseable {
     private final PgServer server;
 
     static Policy eager(Policy.Builds builds) {
-        return eager(builds, Duration.ofDays(1));
-    }
 
-    static Policy eager(Policy.Builds builds, Duration costlyStep) {
         return new Policy(
                 1L << 30,
                 1000,
@@ -58,17 +54,12 @@ public final class ShapedNode implements AutoCloseable {
                 Duration.ofDays(1),
                 Duration.ZERO,
                 builds,
-                costlyStep);
+                Duration.ofDays(1));
     }
 
     ShapedNode(Path dir, Mirror mirror, ObjectStore checkpoints, Policy policy, Environment clock) {
         var self = new NodeSpec("query-1", Role.QUERY, "127.0.0.1", 0, dir);
-        // The process that runs shares of scans opens the configured store, which by default is Amazon's.
-        Map<String, String> settings = Map.of(
-                "store.endpoint",
-                "http://127.0.0.1:"
-                        + TestNodes.onLoopback(Role.STORE, 1, dir).getFirst().port());
-        var context = new NodeContext(ClusterConfig.generate(List.of(self), settings), self, false, Environment.SYSTEM);
+        var context = new NodeContext(ClusterConfig.generate(List.of(self), Map.of()), self, false, Environment.SYSTEM);
         engine = new QueryEngine(EngineLimits.of(context), context.metrics());
         shapes = new MaintainedQueries(mirror, checkpoints, clock, policy);
         server = PgServer.start(

@@ -24,7 +24,8 @@ public final class Carriers {
 
     /** The value of this type that a carrier stands for. */
     public static Expr unloaded(Expr carrier, SqlType type) {
-        return Call.of(UNLOAD, type, carrier);
+        // An interval is written in another form than the engine gives.
+        return Call.of(type.is(Kind.INTERVAL) ? UNLOAD : UNLOAD.computedBy(a -> read(a.value(0), type)), type, carrier);
     }
 
     public static Carrier of(SqlType type) {

@@ -55,12 +55,11 @@ public record Shape(
     public sealed interface Content {}
 
     /**
-     * A row for each group: its values, then its totals, and then its counts of distinct values.
+     * A row for each group: its values, and then its totals.
      *
-     * @param groups the first {@code deciding} of these are what the query groups by. The last {@code counted} are those whose
-     *     distinct values it counts. It takes the others from any row.
+     * @param groups the first {@code deciding} of these are what the query groups by. It takes the others from any row.
      */
-    public record Totals(List<Expr> groups, int deciding, int counted, List<Total> totals) implements Content {}
+    public record Totals(List<Expr> groups, int deciding, List<Total> totals) implements Content {}
 
     /** @param argument a constant for {@code count(*)} */
     public record Total(Slot slot, Fold fold, Expr argument, Expr filter) {}

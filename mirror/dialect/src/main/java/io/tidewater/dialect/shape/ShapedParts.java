@@ -13,8 +13,7 @@ import java.util.List;
 import java.util.Optional;
 
 /**
- * A query that has no shape as a whole, taken apart into the largest subqueries that have one, and the rest. The engine runs
- * the rest, over the few rows that those give.
+ * A query that has no shape as a whole, taken apart into the largest subqueries that have one, and the rest. The rest is run over the few rows that those give.
  */
 public final class ShapedParts extends PlanMapper {
     private static final int MAX_PARTS = 16;

@@ -15,7 +15,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
@@ -24,8 +23,6 @@ final class TotalsReader {
     private final UnaryOperator<Expr> ofRow;
     private final List<Expr> groups = new ArrayList<>();
     private final List<Slot> groupSlots = new ArrayList<>();
-    private final List<Expr> counted = new ArrayList<>();
-    private final List<Slot> countedSlots = new ArrayList<>();
     private final Map<Aggregate, Shape.Total> totals = new LinkedHashMap<>();
 
     /** For each slot of the grouping, its value in terms of the {@link #layout}. */
@@ -45,9 +42,7 @@ final class TotalsReader {
             if (aggregate.function() == AggregateFunction.ANY_VALUE
                     && aggregate.clauses().equals(Aggregate.Clauses.NONE)) {
                 addGroup(output.slot(), aggregate.arguments().getFirst());
-            } else if (aggregate.function() == AggregateFunction.COUNT
-                    && aggregate.clauses().distinct()) {
-                addCounted(output.slot(), aggregate);
+
             } else if (aggregate.function() == AggregateFunction.NUMERIC_SUM
                     && !aggregate.clauses().distinct()) {
                 outputs.add(new Plan.Projection(
@@ -64,17 +59,12 @@ final class TotalsReader {
     }
 
     Shape.Totals totals() {
-        return new Shape.Totals(
-                Stream.concat(groups.stream(), counted.stream()).toList(),
-                grouping.keys().size(),
-                counted.size(),
-                List.copyOf(totals.values()));
+        return new Shape.Totals(List.copyOf(groups), grouping.keys().size(), List.copyOf(totals.values()));
     }
 
     /** The slots that the values of a group's row stand for. */
     List<Slot> layout() {
-        return Stream.of(groupSlots.stream(), totals.values().stream().map(Shape.Total::slot), countedSlots.stream())
-                .flatMap(Function.identity())
+        return Stream.concat(groupSlots.stream(), totals.values().stream().map(Shape.Total::slot))
                 .toList();
     }
 
@@ -88,15 +78,6 @@ final class TotalsReader {
     private void addGroup(Slot slot, Expr value) {
         groups.add(group(value));
         groupSlots.add(slot);
-        keep(slot);
-    }
-
-    private void addCounted(Slot slot, Aggregate count) {
-        Expr value = count.arguments().getFirst();
-        Expr filter = count.clauses().filter();
-        unless(!value.type().isFree(), "it counts distinct values of type " + value.type());
-        counted.add(group(filter.equals(Core.TRUE) ? value : Core.when(filter, value, Expr.nothing(value.type()))));
-        countedSlots.add(slot);
         keep(slot);
     }
 
@@ -124,7 +105,7 @@ final class TotalsReader {
                 throw new NoShapeException(
                         "it has an aggregate other than count, sum and avg of numbers, and min and max of numbers and times");
         };
-        unless(!aggregate.clauses().distinct(), "it has an aggregate with DISTINCT other than count");
+        unless(!aggregate.clauses().distinct(), "it has an aggregate with DISTINCT");
         unless(!aggregate.takesFloatsInTurn(), "it adds floats in a given order");
         unless(aggregate.arguments().size() <= 1, "it has a statistical aggregate");
         Expr argument = aggregate.arguments().isEmpty()

@@ -35,6 +35,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -90,13 +91,13 @@ public final class MaintainedAnswers {
         shapes.noteQuery();
     }
 
-    /** Whether shapes here would answer it whatever its tenant. Asking counts as no run. */
+    /** Whether shapes here would answer it . Asking counts as no run. */
     public boolean hasAnswer(BoundQuery query) {
         Form form = forms.getIfPresent(query.plan());
         return form != null
                 && (form.rest == null
-                        ? form.whole.isKeptForAllKeys(run(query))
-                        : form.parts.stream().allMatch(part -> part.statement.isKeptForAllKeys(run(query))));
+                        ? form.whole.isKept(run(query))
+                        : form.parts.stream().allMatch(part -> part.statement.isKept(run(query))));
     }
 
     /** Empty if neither the query nor any part of it has a shape. */
@@ -108,9 +109,9 @@ public final class MaintainedAnswers {
     }
 
     /** @param otherwise answers the query by scans, and raises whatever error it has */
-    Answer answer(Form form, BoundQuery query, Supplier<Answer> otherwise) {
+    Answer answer(Form form, BoundQuery query, Function<BoundQuery, Answer> ofRest, Supplier<Answer> otherwise) {
         if (form.rest != null) {
-            return fromParts(query, form.parts, form.rest, otherwise);
+            return fromParts(query, form.parts, () -> ofRest.apply(query.with(form.rest)), otherwise);
         }
         return form.whole.answer(
                 run(query),
@@ -125,10 +126,10 @@ public final class MaintainedAnswers {
     }
 
     /** A part sees a run only once those before it have answered, so their shapes are built in turn. */
-    private Answer fromParts(BoundQuery query, List<Part> left, QueryPlan rest, Supplier<Answer> otherwise) {
+    private Answer fromParts(BoundQuery query, List<Part> left, Supplier<Answer> rest, Supplier<Answer> otherwise) {
         if (left.isEmpty()) {
             hits.increment();
-            return engine.run(query.with(rest).job(false), query.running());
+            return rest.get();
         }
         Part part = left.getFirst();
         return part.statement.answer(

@@ -129,7 +129,8 @@ public final class Router {
                 HeldRows rows = java.run(compiled, query, Size.SMALL, () -> true);
                 yield rows != null ? engine.open(rows, query.running()) : answer(query, routeOfManyRows(query));
             }
-            case Route.Maintained(var form) -> maintained.answer(form, query, () -> answer(query, routeOfScan(query)));
+            case Route.Maintained(var form) ->
+                maintained.answer(form, query, this::byOwnScans, () -> answer(query, routeOfScan(query)));
             case Route.Middling(var compiled) -> inEither(query, compiled, true);
             case Route.DuckDb _ -> byScans(query, () -> null, true);
         };
@@ -137,7 +138,10 @@ public final class Router {
 
     /** For EXPLAIN ANALYZE, which counts what the scans do, whatever the query's route. */
     public Answer answerByScans(BoundQuery query) {
-        BoundQuery settled = settled(query);
+        return byOwnScans(settled(query));
+    }
+
+    private Answer byOwnScans(BoundQuery settled) {
         return JavaRuns.compiled(settled)
                 .map(compiled -> inEither(settled, compiled, false))
                 .orElseGet(() -> byScans(settled, () -> null, false));

@@ -1,7 +1,5 @@
 package io.tidewater.maintained;
 
-import static com.google.common.base.Preconditions.checkState;
-
 import io.tidewater.dialect.value.Footprint;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -10,12 +8,11 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Numbers the groups of one key. Only the keeper adds to it; readers get its array, to which it only ever appends. */
-final class Groups {
+final class GroupNumbers {
     /** Up to so many are searched in turn, which spares most keys an index. */
     private static final int FEW = 8;
 
     private static final int INDEX_ENTRY_BYTES = 64;
-    private static final int UNKNOWN = -1;
     private static final int SHORT_TEXT = 12;
     private static final int WHOLE_NUMBER = SHORT_TEXT + 1;
     private static final long[] NONE = {};
@@ -23,7 +20,6 @@ final class Groups {
     private @Nullable Object[] tuples = new Object[2];
     private int size;
     private long bytes;
-    private int failed = -1;
 
     /**
      * Holds an integer, a time or a short Latin-1 text in the slot itself, where a map would miss the cache four times. A slot
@@ -33,32 +29,9 @@ final class Groups {
 
     private @Nullable Map<@Nullable Object, Integer> others;
 
-    private final @Nullable Rollup rollup;
-
-    /** @param rollup null unless the query counts distinct values */
-    Groups(@Nullable Rollup rollup) {
-        this.rollup = rollup;
-    }
-
-    /** One without any groups, for the same query. */
-    Groups emptied() {
-        return new Groups(rollup == null ? null : rollup.emptied());
-    }
-
-    Rollup.@Nullable View rollup() {
-        return rollup == null ? null : rollup.view();
-    }
-
-    synchronized int number(@Nullable Object tuple) {
+    int number(@Nullable Object tuple) {
         int found = find(tuple, size);
         return found < size ? found : add(tuple);
-    }
-
-    /** For any thread: the number of a tuple that has one. */
-    synchronized int known(@Nullable Object tuple) {
-        int found = find(tuple, UNKNOWN);
-        checkState(found != UNKNOWN, "a row's group has no number");
-        return found;
     }
 
     private int find(@Nullable Object tuple, int ifNew) {
@@ -79,10 +52,7 @@ final class Groups {
         } else if (size == tuples.length) {
             tuples = Arrays.copyOf(tuples, 2 * size);
         }
-        failed = Computed.isFailure(tuple) ? size : failed;
-        if (rollup != null) {
-            rollup.add(tuple);
-        }
+
         tuples[size++] = tuple;
         bytes += Footprint.of(tuple) + (size > FEW ? INDEX_ENTRY_BYTES : 0);
         if (size > FEW && 4 * size > slots.length) {
@@ -112,8 +82,7 @@ final class Groups {
             }
         }
         others = others == null ? new HashMap<>() : others;
-        return Objects.requireNonNullElse(
-                ifNew == UNKNOWN ? others.get(tuple) : others.putIfAbsent(tuple, ifNew), ifNew);
+        return Objects.requireNonNullElse(others.putIfAbsent(tuple, ifNew), ifNew);
     }
 
     private int index(long low, long high, int ifNew) {
@@ -123,10 +92,8 @@ final class Groups {
                 return (int) (slots[at + 1] & ((1 << 28) - 1)) - 1;
             }
         }
-        if (ifNew != UNKNOWN) {
-            slots[at] = low;
-            slots[at + 1] = (high << 28) | (ifNew + 1);
-        }
+        slots[at] = low;
+        slots[at + 1] = (high << 28) | (ifNew + 1);
         return ifNew;
     }
 
@@ -135,16 +102,11 @@ final class Groups {
         return tuples;
     }
 
-    /** The number of the group of rows for which something fails, or -1. */
-    int failed() {
-        return failed;
-    }
-
     int size() {
         return size;
     }
 
     long bytes() {
-        return rollup == null ? bytes : bytes + rollup.bytes();
+        return bytes;
     }
 }
