@@ -26,9 +26,8 @@ public interface Cancellation {
     /** Says that the work holds so much more heap in large decoded columns, or less. It throws if there is no room. */
     default void holdColumns(long moreBytes) {}
 
-    /** Of the rows in the files that the statement scans, about the share that this node is dealt. */
-    default double shareOfRows() {
-        return 1;
+    default Dealt dealt() {
+        return Dealt.ALL;
     }
 
     /** With one more reason to stop. */
@@ -53,8 +52,8 @@ public interface Cancellation {
             }
 
             @Override
-            public double shareOfRows() {
-                return first.shareOfRows() * other.shareOfRows();
+            public Dealt dealt() {
+                return first.dealt().equals(Dealt.ALL) ? other.dealt() : first.dealt();
             }
 
             @Override

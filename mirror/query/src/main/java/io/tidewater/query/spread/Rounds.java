@@ -1,14 +1,16 @@
 package io.tidewater.query.spread;
 
 import io.tidewater.dialect.divide.Division;
+import io.tidewater.scan.share.ScanSizes;
 import io.tidewater.scan.split.ScanSize;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.DoubleSummaryStatistics;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
-import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
@@ -50,13 +52,13 @@ final class Rounds {
     }
 
     private final Divisible plan;
-    private final Function<BitSet, List<ScanSize>> sizes;
+    private final ScanSizes sizes;
     private final int nodes;
     private final long leastRows;
     private final List<Round> chosen = new ArrayList<>();
     private final List<Integer> given = new ArrayList<>();
 
-    private Rounds(Divisible plan, Function<BitSet, List<ScanSize>> sizes, int nodes, long leastRows) {
+    private Rounds(Divisible plan, ScanSizes sizes, int nodes, long leastRows) {
         this.plan = plan;
         this.sizes = sizes;
         this.nodes = nodes;
@@ -66,10 +68,9 @@ final class Rounds {
     /**
      * None if it is better run whole.
      *
-     * @param sizes those of all scans, if only some are opened together
      * @param leastRows with zero, every step is spread that can be
      */
-    static List<Round> choose(Divisible plan, Function<BitSet, List<ScanSize>> sizes, int nodes, long leastRows) {
+    static List<Round> choose(Divisible plan, ScanSizes sizes, int nodes, long leastRows) {
         return new Rounds(plan, sizes, nodes, leastRows).choose();
     }
 
@@ -105,7 +106,7 @@ final class Rounds {
 
     private Optional<Round> best(int step) {
         BitSet scans = plan.divisions().scansOf(step, given);
-        List<ScanSize> found = sizes.apply(scans);
+        List<ScanSize> found = sizes.among(scans);
         return IntStream.range(0, plan.divisions().all().size())
                 .filter(place -> plan.division(place).step() == step
                         && scans.get(plan.division(place).scan()))
@@ -119,20 +120,22 @@ final class Rounds {
         DoubleSummaryStatistics yielded = division.ranged().keySet().stream()
                 .mapToDouble(scan -> found.get(scan).yielded())
                 .summaryStatistics();
-        double divided = yielded.getSum()
-                + TEST_COST
-                        * plan.byKey(division).stream()
-                                .mapToDouble(scan -> found.get(scan).read())
-                                .sum();
+        Map<Boolean, Double> read = plan.byKey(division).stream()
+                .collect(Collectors.partitioningBy(
+                        sizes::skipsByKey,
+                        Collectors.summingDouble(scan -> found.get(scan).read())));
+        double divided = yielded.getSum() + TEST_COST * read.getOrDefault(true, 0.0);
+        // Each node would have to fetch and keep all of those.
+        double unskipped = (1 - TEST_COST) * read.getOrDefault(false, 0.0);
         // The largest is streamed, unless a grouping below has a group for each of its keys.
         boolean groupsByKey = plan.divisions().all().stream()
                 .anyMatch(inner -> inner.step() < division.step() && inner.scan() == division.scan());
         double held = yielded.getSum() - yielded.getMax() * (groupsByKey ? 1 - TEST_COST : 1);
-        return new Round(place, divided, Math.max(0, work(found) - divided), held);
+        return new Round(place, divided, Math.max(0, work(found) - divided) + unskipped, held);
     }
 
     private double workOfRest() {
-        return work(sizes.apply(plan.divisions().scansOfRest(given)));
+        return work(sizes.among(plan.divisions().scansOfRest(given)));
     }
 
     static double work(List<ScanSize> scans) {

@@ -13,6 +13,7 @@ import io.tidewater.query.owner.OwnerReply;
 import io.tidewater.query.owner.OwnerReply.Declined;
 import io.tidewater.query.plan.BoundQuery;
 import io.tidewater.scan.Cancellation;
+import io.tidewater.scan.Dealt;
 import io.tidewater.table.filter.Filter;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -72,15 +73,17 @@ record ShareRun(QueryEngine engine, Divisible plan, BoundQuery query) {
         Division division = plan.division(share.division());
         Map<Integer, Filter> ranges = Map.copyOf(Maps.transformValues(
                 division.ranged(), column -> share.grid().filter(column, share.slots(), stint, share.stints())));
-        SharedRun run =
-                open(plan.divisions().scansOf(division.step(), share.given().keySet()), ranges, share.fraction());
+        SharedRun run = open(
+                plan.divisions().scansOf(division.step(), share.given().keySet()),
+                ranges,
+                new Dealt(share.fraction(), share.stints()));
         share.given().forEach((step, state) -> run.give(step, List.of(state)));
         return run.stateOf(division.step(), division.apart());
     }
 
     private byte[] merged(int step, List<byte[]> states) {
         return Work.briefly(() -> {
-            SharedRun run = open(new BitSet(), Map.of(), 1);
+            SharedRun run = open(new BitSet(), Map.of(), Dealt.ALL);
             run.give(step, states);
             return run.stateOf(step, Set.of());
         });
@@ -99,15 +102,15 @@ record ShareRun(QueryEngine engine, Divisible plan, BoundQuery query) {
     @Nullable
     HeldRows finish(Map<Integer, List<byte[]>> states, long expectedRows) {
         return onCore(expectedRows, () -> {
-            SharedRun run = open(plan.divisions().scansOfRest(states.keySet()), Map.of(), 1);
+            SharedRun run = open(plan.divisions().scansOfRest(states.keySet()), Map.of(), Dealt.ALL);
             states.forEach(run::give);
             return JavaAnswer.of(plan.compiled().outputs(), run.result(), MOST_RESULT_BYTES);
         });
     }
 
-    private SharedRun open(BitSet scans, Map<Integer, Filter> ranges, double fraction) {
+    private SharedRun open(BitSet scans, Map<Integer, Filter> ranges, Dealt dealt) {
         RunningQuery running = query.running();
-        var dealt = new Cancellation() {
+        var part = new Cancellation() {
             @Override
             public void check() {
                 running.check();
@@ -119,8 +122,8 @@ record ShareRun(QueryEngine engine, Divisible plan, BoundQuery query) {
             }
 
             @Override
-            public double shareOfRows() {
-                return fraction;
+            public Dealt dealt() {
+                return dealt;
             }
         };
         return plan.compiled()
@@ -128,9 +131,9 @@ record ShareRun(QueryEngine engine, Divisible plan, BoundQuery query) {
                         query.binding().evaluator(),
                         plan.compiled()
                                 .streams(
-                                        query.openOnly(scans, ranges, running.and(dealt))::get,
+                                        query.openOnly(scans, ranges, running.and(part))::get,
                                         scan -> scan.estimatedRows() >= FEW_ROWS),
-                        query.helpers(dealt),
+                        query.helpers(part),
                         MOST_ROWS,
                         running::giveWay);
     }

@@ -199,7 +199,7 @@ public final class Spreading {
                 return Optional.empty();
             }
             Map<String, QueryPeer> working = withPeers ? crew.working() : Map.of();
-            List<Round> rounds = Rounds.choose(plan, sizes::among, 1 + working.size(), leastRows);
+            List<Round> rounds = Rounds.choose(plan, sizes, 1 + working.size(), leastRows);
             return rounds.isEmpty() || sizes.awaitIndex() || (isDoubted && !provesLarge(query))
                     ? Optional.empty()
                     : Optional.of(new Choice(plan, sizes, working, rounds));

@@ -63,6 +63,11 @@ public final class PageFetch {
     private int requestsAhead;
 
     PageFetch(Storage storage, PageList pages, List<Column> columns) {
+        this(storage, pages, columns, 1);
+    }
+
+    /** @param weight how many times their size they count */
+    PageFetch(Storage storage, PageList pages, List<Column> columns, int weight) {
         this.pages = pages;
         this.columns = columns;
         stretches = lacking();
@@ -71,7 +76,7 @@ public final class PageFetch {
             bytes += stretches.get(i).bytes;
         }
         small = bytes <= SMALL_BYTES;
-        passes = passes(bytes, storage);
+        passes = !small && passes(weight * bytes, storage);
         fetchAhead();
     }
 

@@ -137,6 +137,11 @@ public final class RunPages {
         return new PageFetch(storage, pages, columns);
     }
 
+    /** @param weight see {@link io.tidewater.scan.Dealt#weightOfPages} */
+    public PageFetch fetch(PageList pages, List<Column> columns, int weight) {
+        return new PageFetch(storage, pages, columns, weight);
+    }
+
     /** Whether a {@link #fetch} of them would pass the caches. It starts none. */
     public boolean passesCaches(PageList pages, List<Column> columns) {
         long bytes = 0;

@@ -23,6 +23,8 @@ public final class IndexedTable {
         /** Made without a lock, since that may wait for the store. Two are alike. */
         private volatile @Nullable IndexView withTail;
 
+        private volatile @Nullable IndexView withoutTail;
+
         private Index(TableIndex index) {
             this.index = index;
             coverage = caches.of(parts.table().schema().id()).coverage(parts, index, Long.MAX_VALUE);
@@ -65,7 +67,12 @@ public final class IndexedTable {
 
         /** For a search that a tail cannot serve: one by a range, or for columns that the index lacks. */
         public IndexView viewWithoutTail() {
-            return new IndexView(parts, index, null, caches);
+            IndexView known = withoutTail;
+            if (known == null) {
+                known = new IndexView(parts, index, null, caches);
+                withoutTail = known;
+            }
+            return known;
         }
     }
 

@@ -77,7 +77,10 @@ public final class PagePass {
                 noted.set(page);
             }
         }
-        fetch = search.view().caches().runPages().fetch(search.pages(), columns);
+        int weight = cancellation
+                .dealt()
+                .weightOfPages(search.view().index().definition().isChild());
+        fetch = search.view().caches().runPages().fetch(search.pages(), columns, weight);
         liveRowsLeft = new AtomicLong(search.mostLiveRows());
         tailBlocks = Blocks.count(search.tail().size());
         units = tailBlocks + search.pages().size();

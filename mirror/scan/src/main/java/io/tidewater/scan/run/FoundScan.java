@@ -103,7 +103,7 @@ record FoundScan(Split split, List<Hit> hits, long estimatedRows, TableView view
             least = Math.min(least, ends.get(0));
             greatest = Math.max(greatest, ends.get(1));
         }
-        return estimatedRows < FILLED * reading.shareOfRows() * ((double) greatest - least)
+        return estimatedRows < FILLED * reading.dealt().share() * ((double) greatest - least)
                 ? Optional.empty()
                 : Optional.of(ValueSet.range(
                         ValueOrder.INTEGERS,

@@ -116,7 +116,7 @@ final class IndexChoice {
             for (Predicate.Within condition : conditions) {
                 long spared =
                         (long) (IndexGain.sparedRows(split, reference.request().filter(), condition)
-                                * reference.reading().shareOfRows());
+                                * reference.reading().dealt().share());
                 if (spared > 0
                         && condition.column().id() != keyId
                         && lookups.stream()

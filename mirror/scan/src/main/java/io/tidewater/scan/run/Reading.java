@@ -1,6 +1,7 @@
 package io.tidewater.scan.run;
 
 import io.tidewater.scan.Cancellation;
+import io.tidewater.scan.Dealt;
 import io.tidewater.scan.ReadException;
 import io.tidewater.scan.cache.Storage;
 import io.tidewater.scan.cache.Waits;
@@ -71,8 +72,8 @@ public final class Reading implements Cancellation {
     }
 
     @Override
-    public double shareOfRows() {
-        return cancellation.shareOfRows();
+    public Dealt dealt() {
+        return cancellation.dealt();
     }
 
     @Override

@@ -77,14 +77,14 @@ final class Sweep implements Walk {
                     / file.rows()
                     / file.columns().size();
         }
-        return bytes * reading.shareOfRows() * wanted.all().size()
+        return bytes * reading.dealt().share() * wanted.all().size()
                 <= reading.storage().disk().roomBytes() / 4.0;
     }
 
     /** Whether what the scan decodes would displace much else, and be gone itself before it is used again. */
     static boolean suits(Split split, Wanted wanted, TableView view, Reading reading) {
         double room = reading.storage().pieces().budget().capacityBytes()
-                / reading.shareOfRows()
+                / reading.dealt().share()
                 / BYTES_PER_VALUE
                 / Math.max(1, wanted.all().size());
         long rows = split.rows();

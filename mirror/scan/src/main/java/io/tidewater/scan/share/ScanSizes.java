@@ -205,6 +205,11 @@ public final class ScanSizes {
                 isInOrder ? (double) topN.limit() + ParquetWriter.ROW_GROUP_ROWS : all.read(), (double) topN.limit());
     }
 
+    /** Whether a range of its key spares a scan the other rows. A tenant's pages have bounds only for numbers. */
+    public boolean skipsByKey(int scan) {
+        return tenantShare.isEmpty() || keyColumn(scan).type().isLong();
+    }
+
     /** The grid for scans that share the first column of their keys. The table with the fewest rows sets it. */
     public KeyGrid grid(Collection<Integer> scans) {
         int sparsest = Collections.min(
