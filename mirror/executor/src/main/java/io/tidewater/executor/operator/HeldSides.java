@@ -2,8 +2,11 @@ package io.tidewater.executor.operator;
 
 import io.tidewater.base.Work;
 import io.tidewater.executor.vector.Arena;
+import io.tidewater.scan.Cancellation;
 import java.util.IdentityHashMap;
+import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,10 +19,13 @@ final class HeldSides {
     private final @Nullable SharedRows sharedOuter;
     private final long streamedRows;
     private final IdentityHashMap<Operator, SharedRows> ofSteps = new IdentityHashMap<>();
+    private final Cancellation statement;
+    private final ReentrantLock turn = new ReentrantLock();
     private long bytes;
 
     /** @param outer the rows for which the step runs */
-    HeldSides(QueryRun whole, RowSet outer, long streamedRows) {
+    HeldSides(QueryRun whole, RowSet outer, long streamedRows, Cancellation statement) {
+        this.statement = statement;
         this.outer = outer;
         sharedOuter = outer.hasOwners() ? new SharedRows(outer, this) : null;
         this.whole = whole;
@@ -41,32 +47,55 @@ final class HeldSides {
     }
 
     /** Of an uncorrelated step. */
-    synchronized SharedRows rowsOf(Operator step, QueryRun asking) {
-        SharedRows rows = ofSteps.get(step);
-        if (rows == null) {
-            rows = new SharedRows(compute(asking, run -> step.run(run, RowSet.ONE_ROW, null)), this);
-            ofSteps.put(step, rows);
-        }
-        return rows;
+    SharedRows rowsOf(Operator step, QueryRun asking) {
+        return inTurn(() -> {
+            SharedRows rows = ofSteps.get(step);
+            if (rows == null) {
+                rows = new SharedRows(compute(asking, run -> step.run(run, RowSet.ONE_ROW, null)), this);
+                ofSteps.put(step, rows);
+            }
+            return rows;
+        });
     }
 
     /** Computes something that outlasts the block of the run that asks. */
-    synchronized <T> T compute(QueryRun asking, Function<QueryRun, T> task) {
-        long before = Work.heldBytes();
-        T result = lend(asking, task);
-        long charged = Math.max(0, Work.heldBytes() - before);
-        asking.noteKept(charged);
-        bytes += charged;
-        return result;
+    <T> T compute(QueryRun asking, Function<QueryRun, T> task) {
+        return inTurn(() -> {
+            long before = Work.heldBytes();
+            T result = lend(asking, task);
+            long charged = Math.max(0, Work.heldBytes() - before);
+            asking.noteKept(charged);
+            bytes += charged;
+            return result;
+        });
     }
 
     /** The same for something that only that block needs. */
-    synchronized <T> T lend(QueryRun asking, Function<QueryRun, T> task) {
-        return Arena.forKeeping(() -> whole.onThreadOf(asking, task));
+    <T> T lend(QueryRun asking, Function<QueryRun, T> task) {
+        return inTurn(() -> Arena.forKeeping(() -> whole.onThreadOf(asking, task)));
     }
 
     /** What has been charged for them, on whichever thread. */
-    synchronized long bytes() {
-        return bytes;
+    long bytes() {
+        return inTurn(() -> bytes);
+    }
+
+    /** A side can take seconds, and the threads that wait for it leave their cores to other queries. */
+    private <T> T inTurn(Supplier<T> task) {
+        while (!turn.tryLock()) {
+            statement.waitFor(this::awaitFree);
+        }
+        try {
+            return task.get();
+        } finally {
+            turn.unlock();
+        }
+    }
+
+    /** It does not take its turn, since it may then have to wait for a core. */
+    @SuppressWarnings("LockNotBeforeTry") // Nothing comes between.
+    private void awaitFree() {
+        turn.lock();
+        turn.unlock();
     }
 }

@@ -75,7 +75,7 @@ final class StreamedScan implements Folding.Folded {
     }
 
     private Partial all(QueryRun run, RowSet outer) {
-        var sides = new HeldSides(run, outer, expectedRows);
+        var sides = new HeldSides(run, outer, expectedRows, helpers.statement());
         Partial all = Work.briefly(() -> foldAll(run, sides));
         Work.charge(sides.bytes() + all.retainedBytes());
         return all;
@@ -106,10 +106,11 @@ final class StreamedScan implements Folding.Folded {
             });
         }
         attempt(() -> work(own, pass.transientCursor(Arena.BLOCK_ROWS), () -> true));
-        // Only this thread can see that its client has gone.
-        while (!Uninterruptibles.awaitUninterruptibly(ended, CHECK_INTERVAL)) {
-            attempt(helpers.statement()::check);
+        if (ended.getCount() > 0) {
+            attempt(() -> helpers.statement().waitFor(() -> await(ended)));
         }
+        // They must have ended even if that has failed, since they use the statement's memory.
+        await(ended);
         while (!leftCursors.isEmpty()) {
             Scan.Cursor cursor = leftCursors.remove();
             attempt(() -> work(own, cursor, () -> true));
@@ -117,6 +118,13 @@ final class StreamedScan implements Folding.Folded {
         Throwable first = failure.get();
         if (first != null) {
             Throwables.throwIfUnchecked(first);
+        }
+    }
+
+    /** Only the run's own thread can see that its client has gone. */
+    private void await(CountDownLatch ended) {
+        while (!Uninterruptibles.awaitUninterruptibly(ended, CHECK_INTERVAL)) {
+            attempt(helpers.statement()::check);
         }
     }
 
@@ -135,7 +143,7 @@ final class StreamedScan implements Folding.Folded {
                 check,
                 () -> Work.ifAffordable(() -> {
                             work(
-                                    whole.forBlocks(index, sides, check),
+                                    whole.forBlocks(index, sides, helpers.statement()::giveWay),
                                     pass.transientCursor(Arena.BLOCK_ROWS),
                                     () -> helpers.statement().freeThreads() > number);
                             return true;
