@@ -12,8 +12,6 @@ All 511 forms of the portal were also run for the largest tenant and the analyst
 The node had 3 of 32 cores of an AMD EPYC with AVX-512, whose load was 25 to 150. **The same query's time varied twofold from minute to minute,** so single changes are judged by their shares of a profile.
 It is a faster machine than the last entry's, so the figures of the two do not compare.
 
-RESULTS
-
 ## What left Java for its size
 
 With `java_rows` at 100,000, which is a third of that tenant's shipments, 60 of the 511 went to DuckDB.
