@@ -68,6 +68,25 @@ class AccessRecordTest extends OnEachVersion {
         assertThat(record().settingsOf(low.role())).containsEntry("app.region", "south");
     }
 
+    /** The table's privileges print the same before and after. */
+    @Test
+    void aRoleThatPassesOnItsNameAndPrivilegeLosesThat() {
+        rig.sql("CREATE ROLE ar_app; CREATE TABLE t (id int PRIMARY KEY); GRANT SELECT ON t TO ar_app");
+        rig.start();
+        rig.settled();
+
+        rig.sql("""
+                REVOKE SELECT ON t FROM ar_app; ALTER ROLE ar_app RENAME TO ar_retired;
+                CREATE ROLE ar_app; GRANT SELECT ON t TO ar_app""");
+        Eventually.until(
+                "the roles are known", () -> record().role("ar_retired").isPresent());
+
+        RelationAccess table = record().relation(oid(rig.settled(), "t")).orElseThrow();
+        assertThat(List.of("ar_app", "ar_retired"))
+                .filteredOn(name -> record().role(name).orElseThrow().mayReadWhole(table))
+                .containsExactly("ar_app");
+    }
+
     @Test
     void theCommitOfAStricterRuleCarriesIt() {
         rig.sql(SECURED);

@@ -25,6 +25,7 @@ import java.util.Map;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What the change feed holds, and claims to hold. */
@@ -637,14 +638,17 @@ class FeedTest extends OnEachVersion {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"INSERT INTO next VALUES (6), (7)", "ALTER TABLE next ADD n int DEFAULT 3"})
-    void aTableThatTakesAnothersNameAfterAChangeStaysOpenAndItsReadersAreTold(String change) {
+    @CsvSource(delimiter = '|', textBlock = """
+            ALTER TABLE t RENAME TO former | INSERT INTO next VALUES (6), (7)
+            ALTER TABLE t RENAME TO former | ALTER TABLE next ADD n int DEFAULT 3
+            INSERT INTO t VALUES (3)       | INSERT INTO next VALUES (6), (7); DROP TABLE t""")
+    void aTableThatTakesAnothersNameAfterAChangeStaysOpenAndItsReadersAreTold(String earlier, String change) {
         rig.sql("""
                 CREATE TABLE t (id int PRIMARY KEY); INSERT INTO t VALUES (1);
                 CREATE TABLE next (id int PRIMARY KEY); INSERT INTO next VALUES (2)""");
         rig.start();
         int id = MirrorRig.table(rig.settled(), "next").id();
-        rig.sql("ALTER TABLE t RENAME TO former");
+        rig.sql(earlier);
         long before = rig.settled().position().value();
 
         rig.sql(change + "; ALTER TABLE next RENAME TO t");

@@ -34,6 +34,8 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What Tidewater does to the database. */
 @Slow
@@ -486,6 +488,33 @@ class InstallationTest extends OnEachVersion {
                     .anyMatch(table -> MirrorRig.isReadable(mirror, table)
                             && MirrorRig.rows(mirror, table).equals(List.of("1|null", "2|null", "3|4")));
         });
+    }
+
+    /** A restore locks the receipts first, as it drops their indexes. If it is slow, a deadlock ends it and not capture. */
+    @ParameterizedTest
+    @ValueSource(strings = {"remember(false)", "emit('{\"kind\": \"learned\"}')"})
+    void aRestoreMeetsNoLockOfACaptureThatWaitsForIt(String call) throws Exception {
+        rig.sql("CREATE TABLE t (id int PRIMARY KEY, pin int)");
+        rig.set("source.exclude_columns", "t.pin");
+        rig.install();
+        rig.sql("ALTER TABLE t RENAME TO u");
+        String schema = SourceDatabase.of(rig.config()).name();
+        try (Connection capture = rig.connect();
+                var restore = new OpenSession(rig);
+                var calling = capture.createStatement()) {
+            restore.run("LOCK TABLE %s.receipts".formatted(schema));
+            var look = new FutureTask<>(() -> calling.execute("SELECT %s.%s".formatted(schema, call)));
+            Thread.ofVirtual().start(look);
+            Eventually.until(
+                    "it waits or has ended",
+                    () -> look.isDone() || !rig.query(WAITING).isEmpty());
+
+            assertThat(rig.query("""
+                            SELECT relname FROM pg_locks JOIN pg_class ON oid = relation
+                            WHERE granted AND relnamespace = '%s'::regnamespace AND pid IN (%s)""".formatted(schema, WAITING))).isEmpty();
+            restore.run("ROLLBACK");
+            look.get();
+        }
     }
 
     @Test

@@ -151,6 +151,39 @@ class ManyTablesTest extends OnEachVersion {
         rig.sql("ROLLBACK");
     }
 
+    /** A connection's options give a search path as it was typed, without the quotes that SET adds. */
+    @Test
+    void aGrantOnAColumnIsNoticedThroughASearchPathWithoutQuotes() {
+        rig.install();
+        rig.sql("CREATE SCHEMA \"tenant-7\"; CREATE TABLE \"tenant-7\".t (n int)");
+
+        rig.sql(
+                "BEGIN",
+                "SELECT set_config('search_path', 'public,Tenant-7', true)",
+                "GRANT SELECT (n) ON t TO PUBLIC");
+
+        assertThat(rig.query("SELECT relname FROM %s.at_commit JOIN pg_class ON oid = ANY (relations)"
+                        .formatted(SourceDatabase.of(rig.config()).name())))
+                .containsExactly("t");
+        rig.sql("ROLLBACK");
+    }
+
+    @Test
+    void aRecordOfExclusionsThatCouldNotBeWrittenAsksForAnotherLook() throws SQLException {
+        rig.sql("CREATE TABLE t (id int PRIMARY KEY, pin int)");
+        rig.set("source.exclude_columns", "t.pin");
+        rig.install();
+        String mirror = SourceDatabase.of(rig.config()).name();
+        rig.sql("DELETE FROM %s.findings".formatted(mirror));
+        try (var installer = new OpenSession(rig)) {
+            installer.run("LOCK TABLE %s.install_lock IN SHARE UPDATE EXCLUSIVE MODE".formatted(mirror));
+            rig.sql("SELECT %s.remember(false)".formatted(mirror));
+        }
+
+        assertThat(rig.query("SELECT relation FROM %s.findings".formatted(mirror)))
+                .containsExactly("0");
+    }
+
     /** Its sweep is further off than this test may take. */
     @Test
     void aLargeCatalogIsReadAgainAfterDdlWithOrWithoutATrigger() {

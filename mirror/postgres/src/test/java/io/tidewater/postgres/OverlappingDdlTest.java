@@ -417,7 +417,6 @@ class OverlappingDdlTest extends OnEachVersion {
     }
 
     @Test
-    @KnownBug(value = "Rows of the transaction itself cannot be moved to the name's feed", failsWith = "is copied")
     void aTableThatIsWrittenAndThenTakesAnothersNameStaysOpen() {
         rig.sql(
                 "CREATE TABLE t (id int PRIMARY KEY); CREATE TABLE next (id int PRIMARY KEY); INSERT INTO next VALUES (1)");

@@ -352,7 +352,7 @@ class RecoveryTest extends OnEachVersion {
             dropSlot();
             rig.startCapture();
         } else {
-            rig.sql("ALTER TABLE wide ADD more int");
+            rig.sql("ALTER TABLE wide ADD more int DEFAULT random() * 9"); // Without a key it cannot be refilled.
         }
         rig.awaitProblem("Copying public.wide");
         String leaseHolder =

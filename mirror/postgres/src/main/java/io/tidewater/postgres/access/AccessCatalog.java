@@ -157,12 +157,15 @@ record AccessCatalog(
         Map<Long, Long> versions =
                 ImmutableMap.copyOf(link.query(VERSIONS, row -> Map.entry(row.getLong(1), row.getLong(2))));
         Map<Long, SourceAccess.Schema> schemas = byOid(link, SCHEMAS, SourceAccess.Schema.class);
-        var changes = new Changes(link, versions, earlier.filter(it -> it.hasNamesOf(schemas)));
+        long rolesDigest = rolesDigest(link);
+        // A version has the names of a relation's grantees, which may since have passed to other roles.
+        var changes = new Changes(
+                link, versions, earlier.filter(it -> it.rolesDigest == rolesDigest && it.hasNamesOf(schemas)));
         var catalog = new AccessCatalog(
                 visible,
                 endOfLog,
                 link.number("SELECT coalesce((@mirror@.history() ->> 'position_shift')::bigint, 0)"),
-                rolesDigest(link),
+                rolesDigest,
                 versions.values().stream().reduce(link.number(OTHERS_DIGEST), (one, other) -> one ^ other),
                 byOid(link, ROLES, Role.class),
                 List.copyOf(byOid(link, SETTINGS, SourceAccess.Settings.class).values())

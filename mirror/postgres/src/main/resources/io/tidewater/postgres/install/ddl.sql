@@ -286,8 +286,7 @@ BEGIN
   IF event = 'ddl_command_end' AND tag = 'ALTER TABLE' AND statement ~* 'unlogged|expression' THEN PERFORM @mirror@.check_stood_aside(); END IF;
   IF event = 'ddl_command_end' AND current_setting('@mirror@.saved_notes', true) = 'on' THEN PERFORM @mirror@.restore_notes(); END IF;
   IF @mirror@.is_all_temporary(event, tag) THEN RETURN; END IF;
-  -- Capture then reads what it polls. See CatalogChanges.
-  INSERT INTO @mirror@.findings SELECT pg_current_xact_id(), pg_current_wal_insert_lsn(), 0, 'null' WHERE @mirror@.message_prefix() IS NOT NULL;
+  PERFORM @mirror@.ask_for_polls();
   IF event = 'ddl_command_end' AND tag = 'REFRESH MATERIALIZED VIEW' THEN PERFORM @mirror@.announce_refresh(); END IF;
   IF event = 'ddl_command_end' AND tag ~ '^(CREATE|ALTER|SELECT|IMPORT)' THEN PERFORM @mirror@.announce_namesakes(); END IF;
   IF event = 'ddl_command_end' AND tag IN ('ALTER SCHEMA', 'ALTER TYPE', 'CREATE TYPE') THEN PERFORM @mirror@.announce_shared(); END IF;

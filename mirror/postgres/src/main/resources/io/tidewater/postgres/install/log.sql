@@ -26,6 +26,12 @@ BEGIN
   END;
 END $$;
 
+-- Capture then reads again what it polls. See CatalogChanges.
+CREATE OR REPLACE FUNCTION @mirror@.ask_for_polls () RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+  INSERT INTO @mirror@.findings SELECT pg_current_xact_id(), pg_current_wal_insert_lsn(), 0, 'null' WHERE @mirror@.message_prefix() IS NOT NULL;
+END $$;
+
 -- Tells a row of the catalog from its other versions, even those of one transaction. The low half is its writer.
 CREATE OR REPLACE FUNCTION @mirror@.row_stamp (writer xid, address tid) RETURNS bigint LANGUAGE sql STABLE AS $$
   SELECT writer::text::bigint | (((address::text::point)[0]::bigint % 1048576 * 2048 + (address::text::point)[1]::bigint) << 32)
@@ -59,6 +65,8 @@ BEGIN
     PERFORM pg_logical_emit_message(true, @mirror@.message_prefix(), content);
     RETURN;
   END IF;
+  -- pg_restore --clean locks the receipts before the other tables, so another order would deadlock with it.
+  LOCK TABLE @mirror@.receipts IN ROW EXCLUSIVE MODE;
   INSERT INTO @mirror@.scratch DEFAULT VALUES RETURNING xmin, ctid INTO subtransaction, mark;
   DELETE FROM @mirror@.scratch WHERE ctid = mark;
   -- A copy of the database has no prefix, and so no message is written.

@@ -56,16 +56,19 @@ END $$;
 -- are as they were, and leaves the record to whoever is installing.
 CREATE OR REPLACE FUNCTION @mirror@.remember (thoroughly boolean) RETURNS jsonb LANGUAGE plpgsql AS $$
 DECLARE
-  in_copy boolean := NOT thoroughly AND @mirror@.message_prefix() IS NULL;
+  in_copy boolean;
   may_write boolean := thoroughly;
   partitions oid[];
   tables jsonb;
 BEGIN
+  LOCK TABLE @mirror@.receipts IN ROW EXCLUSIVE MODE; -- First, as in emit, which keep leads to.
+  in_copy := NOT thoroughly AND @mirror@.message_prefix() IS NULL;
   IF NOT thoroughly AND NOT in_copy AND @mirror@.excludes_anything() THEN
     BEGIN
       LOCK TABLE @mirror@.install_lock IN SHARE UPDATE EXCLUSIVE MODE NOWAIT;
       may_write := true;
     EXCEPTION WHEN lock_not_available THEN
+      PERFORM @mirror@.ask_for_polls();
     END;
   END IF;
   IF may_write THEN

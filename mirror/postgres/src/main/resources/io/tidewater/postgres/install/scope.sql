@@ -61,8 +61,10 @@ DECLARE
 BEGIN
   IF octet_length(statement) > 20000 OR statement ~* 'SQL function|extension|U&"|""' OR statement !~* command THEN RETURN NULL; END IF;
   -- A quote in a comment or string must not mislead, so what lies between any two quotes counts too.
+  -- In a search path, a name without quotes ends only at a comma or a space.
   names := ARRAY(SELECT unnest(ARRAY[word, lower(word COLLATE "C"), lower(word COLLATE "default") COLLATE "C"]::name[])
-    FROM regexp_split_to_table(statement, '(?:(?![A-Za-z0-9_$])[[:ascii:]])+') word UNION SELECT string_to_table(statement, '"')::name);
+    FROM unnest(ARRAY['(?:(?![A-Za-z0-9_$])[[:ascii:]])+', '[,[:space:]]+']) gap, regexp_split_to_table(statement, gap) word
+    UNION SELECT string_to_table(statement, '"')::name);
   schemas := ARRAY(SELECT oid FROM pg_namespace WHERE nspname = ANY (names));
   -- A function may run as any role.
   IF statement ~ '[$]user' THEN

@@ -125,6 +125,15 @@ class SchemaPlannerTest {
     }
 
     @Test
+    void anIndexedTableTakesAnEmptyPartitionButNoneWithRows() {
+        var indexed = new Circumstances(false, true, Set.of(), Set.of());
+        SourceTable wider = table(List.of(OID, NEW_LEAF), ID, N);
+
+        kept(plan(mirrored(KEYED), described(wider, Set.of(NEW_LEAF)), indexed));
+        assertReplaced(plan(mirrored(KEYED), described(wider, Set.of()), indexed), "indexed");
+    }
+
+    @Test
     void anIndexedTableTakesANewColumnWithoutACopy() {
         SourceTable wider =
                 table(List.of(OID), ID, N, column(3, "added", INT4, -1)).withKey(List.of());
