@@ -20,8 +20,10 @@ import io.tidewater.table.schema.Value;
 import io.tidewater.table.schema.ValueOrder;
 import io.tidewater.testkit.SeededEnvironment;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.LongPredicate;
@@ -189,6 +191,49 @@ class JoinNarrowingTest {
         Set<Long> partners = ids(scans.get(1));
         assertThat(Sets.difference(ids(scans.get(0)), partners)).isEmpty();
         assertThat(partners.size()).isEqualTo(yielded);
+    }
+
+    /** The bounds of a large table's files are too wide for a bitmap, and hashes would rule out no row group. */
+    @ParameterizedTest
+    @CsvSource({"0, 4", "3, 9"})
+    void aWindowOfKeysRulesOutRowGroupsHoweverWideItsFilesAre(int scattered, int mostGroups) {
+        var written = new WrittenMirror(ENVIRONMENT);
+        ColumnType bigint = ColumnType.of(ColumnType.Kind.BIGINT);
+        written.define(new TableSchema(
+                1,
+                1,
+                "public",
+                "items",
+                List.of(new Column(ID, "id", bigint, false), new Column(DENSE, "kept", bigint, false)),
+                List.of(ID)));
+        written.begin();
+        var random = new Random(scattered);
+        Set<Long> wanted = new HashSet<>();
+        for (long row = 0; row < 400_000; row++) {
+            long id = row < 350_000 ? row * 10_000 : 3_500_000_000L + row;
+            boolean kept = row >= 370_000 ? random.nextBoolean() : row % 50_000 == 7 && row / 50_000 < scattered;
+            written.change(1, "insert", Map.of(ID, new Value.OfLong(id), DENSE, new Value.OfLong(kept ? 1 : 0)));
+            if (kept) {
+                wanted.add(id);
+            }
+        }
+        written.publish(0);
+        var node = new MirrorFollower(
+                ENVIRONMENT, written.store, written.id, FollowerOptions.inMemory(LARGE_CACHE, Duration.ofDays(1)));
+        node.step();
+
+        Scan partners = Scans.read(node, Database.LIVE)
+                .scan(
+                        List.of(
+                                readWhole(ScanRequest.of(1, List.of(ID), Filter.equal(DENSE, new Value.OfLong(1)))),
+                                new ScanRequest(
+                                        1, false, List.of(ID), Filter.TRUE, null, List.of(new SemiJoin(ID, 0, ID)))),
+                        ALONE)
+                .get(1);
+
+        assertThat(ids(partners)).isEqualTo(wanted);
+        assertThat(partners.counts().rows() - partners.counts().rowsSkipped())
+                .isLessThanOrEqualTo(mostGroups * 16_384L);
     }
 
     private static final class OfFirstColour implements RowTest {

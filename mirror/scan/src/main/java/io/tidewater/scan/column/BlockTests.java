@@ -5,6 +5,7 @@ import io.tidewater.table.page.LoneBlock;
 import io.tidewater.table.page.PackedNumbers;
 import java.util.Arrays;
 import java.util.OptionalLong;
+import java.util.function.LongPredicate;
 
 /** Tests one block of packed numbers against a set, in the way that touches the fewest of them. */
 final class BlockTests {
@@ -36,7 +37,14 @@ final class BlockTests {
         PackedNumbers packed = column.open(block, space);
         boolean flat = !packed.hasStretches(0);
         if (!flat && packed.step(0) == 0) {
-            retainStretches(packed, set, block * Blocks.ROWS, selection, space);
+            retainStretches(
+                    packed,
+                    set instanceof LongSet intervals && column.isSorted()
+                            ? new Merge(intervals, least)
+                            : rank -> NumberTests.holds(set, rank),
+                    block * Blocks.ROWS,
+                    selection,
+                    space);
         } else if (flat && column.isSorted() && intervals(set, least, greatest) <= selected / ROWS_PER_SEARCH) {
             new Search(space.block, Blocks.rows(column.size(), block), least, greatest)
                     .retain(set, block * Blocks.ROWS, selection);
@@ -44,7 +52,14 @@ final class BlockTests {
             retainPicked(packed, set, selection, from, to, space);
         } else {
             packed.unpack(0, space.values, 0);
-            NumberTests.retain(set, space.values, words, from, to);
+            if (column.isSorted()
+                    && set instanceof LongSet many
+                    && many.lows.length > Blocks.ROWS
+                    && many.bitmap() == null) {
+                new Merge(many, least).retain(space.values, words, from, to);
+            } else {
+                NumberTests.retain(set, space.values, words, from, to);
+            }
         }
     }
 
@@ -56,10 +71,10 @@ final class BlockTests {
     }
 
     private static void retainStretches(
-            PackedNumbers packed, ValueSet set, int firstRow, Selection selection, Workspace space) {
+            PackedNumbers packed, LongPredicate holds, int firstRow, Selection selection, Workspace space) {
         int count = packed.stretches(0, space.values, space.rows);
         for (int i = 0, start = 0; i < count; start = space.rows[i++]) {
-            if (!NumberTests.holds(set, space.values[i])) {
+            if (!holds.test(space.values[i])) {
                 selection.clear(firstRow + start, firstRow + space.rows[i]);
             }
         }
@@ -85,6 +100,42 @@ final class BlockTests {
             rows[i] += from << 6;
         }
         selection.retainAmong(rows, count, passed);
+    }
+
+    /** Tests ranks that ascend. A large set is so read in order, where its sieve and its searches would miss the processor's cache. */
+    private static final class Merge implements LongPredicate {
+        /** Beyond so many intervals it searches. */
+        private static final int MOST_STEPS = 8;
+
+        private final LongSet set;
+        private int next;
+
+        Merge(LongSet set, long least) {
+            this.set = set;
+            next = set.firstReaching(least);
+        }
+
+        @Override
+        public boolean test(long rank) {
+            long[] highs = set.highs;
+            if (next + MOST_STEPS < highs.length && highs[next + MOST_STEPS] < rank) {
+                next = set.firstReaching(rank);
+            }
+            while (next < highs.length && highs[next] < rank) {
+                next++;
+            }
+            return next < highs.length && set.lows[next] <= rank;
+        }
+
+        void retain(long[] ranks, long[] words, int from, int to) {
+            for (int w = from; w < to; w++) {
+                long passed = 0;
+                for (long rest = words[w]; rest != 0; rest &= rest - 1) {
+                    passed |= test(ranks[((w - from) << 6) + Long.numberOfTrailingZeros(rest)]) ? rest & -rest : 0;
+                }
+                words[w] = passed;
+            }
+        }
     }
 
     /** In an open block whose values ascend. */

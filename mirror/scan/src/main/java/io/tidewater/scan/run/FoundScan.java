@@ -18,6 +18,7 @@ import io.tidewater.scan.split.Split;
 import io.tidewater.scan.view.Group;
 import io.tidewater.scan.view.TableView;
 import io.tidewater.table.filter.Filter;
+import io.tidewater.table.parquet.ColumnStats;
 import io.tidewater.table.schema.Column;
 import io.tidewater.table.schema.Value;
 import io.tidewater.table.schema.ValueOrder;
@@ -52,6 +53,12 @@ record FoundScan(Split split, List<Hit> hits, long estimatedRows, TableView view
     private static final int MAX_SORTED_VALUES = 400_000;
     /** Sorting a value costs about as much as testing so many rows. */
     private static final int ROWS_PER_SORTED_VALUE = 64;
+
+    /** The same two for keys, which are nearly in order. Unlike their hashes, they rule out files, row groups and blocks. */
+    private static final int MAX_ASCENDING_VALUES = 8_000_000;
+
+    private static final int ROWS_PER_ASCENDING_VALUE = 8;
+    private static final long BYTES_PER_LISTED_VALUE = 40;
     /** Reaching a row group costs about as much as reading so many rows. */
     private static final int ROWS_PER_HIT = 256;
 
@@ -65,7 +72,9 @@ record FoundScan(Split split, List<Hit> hits, long estimatedRows, TableView view
     /** Whether its {@link #values} are worth their cost, for narrowing a scan that reads so many rows. */
     boolean canList(Column column, long otherRows) {
         return estimatedRows <= Math.clamp(otherRows / ROWS_PER_SORTED_VALUE, FEW_VALUES, MAX_SORTED_VALUES)
-                || denseBounds(column).isPresent();
+                || (ascends(column)
+                        && estimatedRows <= Math.min(MAX_ASCENDING_VALUES, otherRows / ROWS_PER_ASCENDING_VALUE))
+                || bounds(column).filter(this::isDense).isPresent();
     }
 
     @Override
@@ -74,14 +83,16 @@ record FoundScan(Split split, List<Hit> hits, long estimatedRows, TableView view
             return Estimates.values(split, column);
         }
         readAhead(List.of(column));
-        Optional<Range<Long>> dense = estimatedRows <= FEW_VALUES ? Optional.empty() : denseBounds(column);
-        if (dense.isPresent()) {
-            Optional<ValueSet> span = spanIfFilled(column);
-            if (span.isPresent()) {
-                return span;
-            }
-            return Work.ifAffordable(() ->
-                    bitmap(column, dense.get().lowerEndpoint(), dense.get().upperEndpoint()));
+        Range<Long> bounds = estimatedRows <= FEW_VALUES ? null : bounds(column).orElse(null);
+        if (bounds != null && fills(column, bounds)) {
+            return Optional.of(ValueSet.range(
+                    ValueOrder.INTEGERS,
+                    new Filter.Bound(new Value.OfLong(bounds.lowerEndpoint()), true),
+                    new Filter.Bound(new Value.OfLong(bounds.upperEndpoint()), true)));
+        } else if (bounds != null && isDense(bounds)) {
+            return Work.ifAffordable(() -> bitmap(column, bounds.lowerEndpoint(), bounds.upperEndpoint()));
+        } else if (bounds != null && ascends(column) && estimatedRows <= MAX_ASCENDING_VALUES) {
+            return Work.ifAffordable(() -> list(column));
         }
         return TableScan.valuesOf(
                 column,
@@ -89,36 +100,74 @@ record FoundScan(Split split, List<Hit> hits, long estimatedRows, TableView view
                         hits, hit -> column(hit, column).take(hit.selection().rows())));
     }
 
-    /** Its keys' bounds, if it has most keys between them. Testing each row for the others would cost more than it saves. */
-    private Optional<ValueSet> spanIfFilled(Column column) {
-        if (estimatedRows < MANY_KEYS
-                || split.table().feed()
-                || !split.table().schema().keyColumnIds().equals(List.of(column.id()))) {
-            return Optional.empty();
-        }
-        long least = Long.MAX_VALUE;
-        long greatest = Long.MIN_VALUE;
-        for (Hit hit : hits) {
-            var ends = (LongVector) column(hit, column).take(hit.selection().ends());
-            least = Math.min(least, ends.get(0));
-            greatest = Math.max(greatest, ends.get(1));
-        }
-        return estimatedRows < FILLED * reading.dealt().share() * ((double) greatest - least)
-                ? Optional.empty()
-                : Optional.of(ValueSet.range(
-                        ValueOrder.INTEGERS,
-                        new Filter.Bound(new Value.OfLong(least), true),
-                        new Filter.Bound(new Value.OfLong(greatest), true)));
+    /** Whether it is of integers that ascend within each hit. */
+    private boolean ascends(Column column) {
+        return has(column)
+                && !split.table().feed()
+                && split.table().schema().keyColumnIds().getFirst() == column.id()
+                && ValueOrder.of(column.type()) == ValueOrder.INTEGERS;
     }
 
-    private Optional<Range<Long>> denseBounds(Column column) {
+    /** Of a column of integers. Files of updates span all keys, so a key's bounds are taken from the rows themselves. */
+    private Optional<Range<Long>> bounds(Column column) {
+        if (ascends(column) && !hits.isEmpty()) {
+            readAhead(List.of(column));
+            long least = Long.MAX_VALUE;
+            long greatest = Long.MIN_VALUE;
+            for (Hit hit : hits) {
+                reading.check();
+                ColumnStats stats = hit.copy() == null ? hit.in(view).stats(column) : null;
+                if (stats == null
+                        || !(stats.min() instanceof Value.OfLong(long min) && min >= least)
+                        || !(stats.max() instanceof Value.OfLong(long max) && max <= greatest)) {
+                    var ends = (LongVector)
+                            column(hit, column).take(hit.selection().ends());
+                    least = Math.min(least, ends.get(0));
+                    greatest = Math.max(greatest, ends.get(1));
+                }
+            }
+            return Optional.of(Range.closed(least, greatest));
+        }
         return Estimates.bounds(split, column)
                 .filter(_ -> ValueOrder.of(column.type()) == ValueOrder.INTEGERS)
-                .map(stats -> stats.min() instanceof Value.OfLong(long min)
-                                && stats.max() instanceof Value.OfLong(long max)
-                                && RankBitmap.suits(min, max, estimatedRows)
-                        ? Range.closed(min, max)
-                        : null);
+                .map(stats ->
+                        stats.min() instanceof Value.OfLong(long min) && stats.max() instanceof Value.OfLong(long max)
+                                ? Range.closed(min, max)
+                                : null);
+    }
+
+    private boolean isDense(Range<Long> bounds) {
+        return RankBitmap.suits(bounds.lowerEndpoint(), bounds.upperEndpoint(), estimatedRows);
+    }
+
+    /** Whether it has most keys between the bounds. Testing each row for the others would cost more than it saves. */
+    private boolean fills(Column column, Range<Long> bounds) {
+        return estimatedRows >= MANY_KEYS
+                && ascends(column)
+                && split.table().schema().keyColumnIds().size() == 1
+                && estimatedRows
+                        >= FILLED
+                                * reading.dealt().share()
+                                * ((double) bounds.upperEndpoint() - bounds.lowerEndpoint());
+    }
+
+    /** Each file's values come in order, so sorting them only merges a few runs. */
+    private ValueSet list(Column column) {
+        Work.charge(BYTES_PER_LISTED_VALUE * estimatedRows);
+        long[] values = new long[Math.toIntExact(estimatedRows)];
+        int[] starts = new int[hits.size()];
+        for (int i = 1; i < starts.length; i++) {
+            starts[i] = starts[i - 1] + hits.get(i - 1).count();
+        }
+        forEachHit(() -> {
+            var buffer = new VectorBuffer();
+            return index -> {
+                Hit hit = hits.get(index);
+                var some = (LongVector) column(hit, column).take(hit.selection().rows(), hit.count(), buffer);
+                System.arraycopy(some.values(), 0, values, starts[index], hit.count());
+            };
+        });
+        return ValueSet.ofIntegers(values);
     }
 
     private ValueSet bitmap(Column column, long min, long max) {

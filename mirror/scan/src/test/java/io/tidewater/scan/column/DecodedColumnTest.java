@@ -94,10 +94,14 @@ class DecodedColumnTest {
             long[] values = new long[1 + random.nextInt(5000)];
             int step = round % 2;
             for (int row = 1; row < values.length; row++) {
-                values[row] = values[row - 1] + (random.nextInt(length) == 0 ? random.nextInt(-round % 3, 50) : step);
+                values[row] = values[row - 1]
+                        + (random.nextInt(length) == 0
+                                ? random.nextInt(-round % 3, round % 4 < 2 ? 50 : 50_000)
+                                : step);
             }
             var listed = new TreeSet<Long>();
-            random.ints(1 + random.nextInt(1 + 20 * round), 0, values.length).forEach(row -> listed.add(values[row]));
+            random.ints(1 + random.nextInt(1 + 10 * round * round), 0, values.length)
+                    .forEach(row -> listed.add(values[row]));
             for (DecodedColumn column : formsOf(LongVector.of(values), ValueOrder.INTEGERS)) {
                 for (ValueSet set : setsOf(listed)) {
                     check(
