@@ -54,6 +54,9 @@ Now the piece goes whose uses are furthest apart, for its bytes. In the unit tes
 | Pieces | In the heap | 6.4 |
 | Resident, at 1 billion rows before and at 20 billion now | 23 | 15.5, with 4.5 of pieces |
 
+**Pauses did not reach 10 ms.** At full size, with that goal for G1, they took 2.5 to 3.4% of the time, where 0.5.1's took 5 to 8%. The longest of each step were 70 to 160 ms, on hosts that stole 7 to 18% of the cores.
+No log of the collector was taken, so we do not know what survives them. A larger least eden, and a collector without pauses, were not tried.
+
 ## Reading less
 
 **Lists.** Most have a join or a condition that no scan tests, so an exact top-N never reached them. Proving in the scan that a row has partners would have served only plain joins.
@@ -65,6 +68,11 @@ It is asked for at once if the statement can have no tenant, and a scan of twelv
 
 **A wrong guess: the join does not gain from an index.** `ops_claims` brings 90 random codes for each second of the peak, and nothing says that a code is unique. After five minutes that is 27,000 pages of 60 kB, for each node that is asked.
 The whole column is 1.4 GB on each of eight nodes, and stays there as pieces. So beyond 1,024 values a join neither asks for an index nor uses one. This is computed, not measured.
+
+**A join's keys.** At full size, a window of shipments joined to invoices took 15 s and read all 827M invoices, through a Bloom filter that had 21% of every node's samples.
+The keys' bounds came from the files, and files of updates span all keys. Above 268M that was too wide for a bitmap, so no smaller run could show it.
+The bounds now come from the rows found. Keys that fill them pass on a range, dense ones a bitmap, and scattered ones a sorted list. Each rules out files, row groups and blocks.
+A window on `updated_at` still meets most row groups of the other table, since amendments lie everywhere. UUID and text keys still take the filter.
 
 ## A row from the store
 
