@@ -21,6 +21,7 @@ Since nothing is read in place, a piece need not be contiguous. It lies in frame
 
 - **Numbers and codes** are a page's blocks. Each block's bounds stay on the heap, so skipping one touches nothing.
 - **Codes are those of the column's one table,** which pages and the tail use too. Sorted keys, and strings for which it is full, keep their row group's dictionary. Strings that Parquet left plain get codes if 2,048 rows show enough repeats.
+  Translating 5,000 entries takes 275 µs, where packing a column takes 45. The five panels' lookup by key, which often meets a cold row group, went from 2.5 to 3.5 ms. So a table with frequent lookups keeps its large dictionaries apart. The panels were not run again.
 - **Other strings are not in a page's form.** That spells or compresses a block, and a lookup wants one row.
 - **Row groups of under 512 rows, and over 4 MB of strings,** stay on the heap as they are decoded.
 

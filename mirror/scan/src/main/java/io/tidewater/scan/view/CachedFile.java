@@ -17,6 +17,8 @@ import io.tidewater.table.parquet.DataFile;
 import io.tidewater.table.parquet.EncodedFile;
 import io.tidewater.table.parquet.FileIndex;
 import io.tidewater.table.schema.Column;
+import io.tidewater.table.vector.BytesVector;
+import io.tidewater.table.vector.ColumnVector;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
@@ -37,7 +39,18 @@ public final class CachedFile {
     }
 
     /** @param strings by a column's id, the table that its codes are to be those of, if any */
-    record Packing(Pieces pieces, IntFunction<@Nullable StringTable> strings) {}
+    record Packing(Pieces pieces, IntFunction<@Nullable StringTable> strings, BooleanSupplier servesLookups) {
+        /** Looking up more takes longer than decoding them, which a lookup of one row would wait for. */
+        private static final int FEW_ENTRIES = 256;
+
+        @Nullable
+        StringTable tableFor(Column column, ColumnVector values) {
+            return values instanceof BytesVector entries
+                            && (entries.entryCount() <= FEW_ENTRIES || !servesLookups.getAsBoolean())
+                    ? strings.apply(column.id())
+                    : null;
+        }
+    }
 
     private static final int BYTES_PER_GROUP = 512;
 

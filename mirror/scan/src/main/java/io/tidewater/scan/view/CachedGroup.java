@@ -119,10 +119,11 @@ final class CachedGroup {
             return DecodedColumn.unpacked(read(column, Scratch.NONE, Scratch.NONE), order);
         }
         try (var unpacked = new Scratch()) {
+            ColumnVector values = read(column, unpacked, unpacked);
             return DecodedColumn.packed(
-                    read(column, unpacked, unpacked),
+                    values,
                     order,
-                    column.type().isLong() ? null : packing.strings().apply(column.id()),
+                    packing.tableFor(column, values),
                     packing.pieces(),
                     () -> read(column, Scratch.NONE, Scratch.NONE));
         }

@@ -115,11 +115,12 @@ public final class TableCache {
     private long feedUsedNanos;
 
     TableCache(Storage storage, DeleteVectors vectors, IntFunction<@Nullable StringTable> strings) {
-        packing = new CachedFile.Packing(storage.pieces(), strings);
+
         this.storage = storage;
         this.deletes = new CachedDeletes(storage, vectors);
         pages = new CachedPages(storage);
         usage = new Usage(storage.environment());
+        packing = new CachedFile.Packing(storage.pieces(), strings, usage::hasFrequentLookups);
         noteQuery();
     }
 
