@@ -56,13 +56,6 @@ public final class Failures {
                         "Try again shortly. If it lasts, add query nodes, or raise query.overload_wait to let queries wait.");
     }
 
-    public static PgException heavyLaneBehind() {
-        return new PgException(
-                        SqlState.INSUFFICIENT_RESOURCES,
-                        "too many large queries are waiting, so this one could not start within a quarter of its statement_timeout")
-                .withHint("Try again shortly, raise statement_timeout, or add query nodes.");
-    }
-
     public static PgException tooManyOpenResults() {
         return new PgException(SqlState.INSUFFICIENT_RESOURCES, "too many large results are waiting for their clients")
                 .withHint("Close cursors that are no longer read.");

@@ -100,7 +100,8 @@ final class Rounds {
     private boolean takesOver(Division outer, Division inner) {
         return outer.step() > inner.step()
                 && best(outer.step())
-                        .filter(round -> plan.division(round.division).ranged().containsKey(inner.scan()))
+                        .filter(round ->
+                                plan.byKey(plan.division(round.division)).contains(inner.scan()))
                         .isPresent();
     }
 

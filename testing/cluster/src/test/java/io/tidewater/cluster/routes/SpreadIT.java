@@ -97,11 +97,7 @@ class SpreadIT {
     private static void knownQueriesAgree(MirroredPostgres both) throws SQLException {
         try (Connection source = inTpch(both.source());
                 Connection live = inTpch(both.live())) {
-            until(
-                    "all nodes take parts",
-                    () -> route(live, REVENUE.formatted(0)).contains("3 query nodes"));
-            assertThat(route(live, REVENUE.formatted(0)))
-                    .isEqualTo("Route: Java, spread over 3 query nodes by key ranges of lineitem, orders");
+            awaitAllNodes(live);
             List<Probe> queries = new ArrayList<>(Tpch.queries());
             Stream.of("by_uuid", "by_text", "keyless")
                     .map(
@@ -130,6 +126,14 @@ class SpreadIT {
             assertThat(verdicts.wrong()).isEmpty();
             assertThat(verdicts.refusedQueries()).isSubsetOf(Corpus.refusedAmong(ordinary, "UTC"));
         }
+    }
+
+    /** A node that the machine has held up is left out for a while. */
+    private static void awaitAllNodes(Connection live) {
+        until(
+                "all nodes take shares",
+                () -> route(live, REVENUE.formatted(0))
+                        .equals("Route: Java, spread over 3 query nodes by key ranges of lineitem, orders"));
     }
 
     private static Verdicts compare(List<Probe> queries, Connection source, Connection live) {
@@ -195,6 +199,7 @@ class SpreadIT {
 
     private static void aTimeoutStopsEveryPart(MirroredPostgres both) throws SQLException {
         try (Connection live = inTpch(both.live())) {
+            awaitAllNodes(live);
             CompletableFuture<List<String>> cancelled = inBackground(live, ENDLESS);
             until(
                     "a peer runs a part",

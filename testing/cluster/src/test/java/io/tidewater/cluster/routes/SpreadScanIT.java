@@ -43,12 +43,12 @@ class SpreadScanIT {
         try (TestCluster cluster = TestCluster.up(dir, options);
                 Connection source = cluster.source()) {
             load(source, random);
-            compare(cluster, source, random, 6);
+
             until(
                     "both nodes take shares",
                     () -> plan(cluster, source)
                             .contains("Route: Java, spread over 2 query nodes by key ranges of lines"));
-            compare(cluster, source, random, 14);
+            compare(cluster, source, random, 20);
             assertThat(gauge(cluster, "query-1", "spread_queries_total")).isEqualTo(20);
             assertThat(gauge(cluster, "query-2", "spread_parts_total")).isPositive();
 
