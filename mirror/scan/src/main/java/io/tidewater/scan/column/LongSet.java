@@ -237,6 +237,11 @@ final class LongSet implements ValueSet {
     }
 
     @Override
+    public boolean isStriped() {
+        return listed < 0 && lows.length > 2;
+    }
+
+    @Override
     public int listed() {
         return listed;
     }

@@ -69,6 +69,11 @@ public sealed interface ValueSet permits LongSet, RankBitmap, BytesSet {
         return 0.5;
     }
 
+    /** Whether it has many ranges, as one node's share of a key does. */
+    default boolean isStriped() {
+        return false;
+    }
+
     /** The hashes of the set's values, as {@link DecodedColumn#hashes} gives them, if it is a short list of values. */
     int @Nullable [] hashes();
 

@@ -3,6 +3,7 @@ package io.tidewater.scan.share;
 import com.google.common.primitives.ImmutableIntArray;
 import io.tidewater.scan.Cancellation;
 import io.tidewater.scan.ScanRequest;
+import io.tidewater.scan.index.PageList;
 import io.tidewater.scan.page.IndexedTable;
 import io.tidewater.scan.page.PageFinder;
 import io.tidewater.scan.page.PageSearch;
@@ -37,6 +38,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.OptionalDouble;
 import java.util.Set;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -60,6 +62,7 @@ public final class ScanSizes {
     private final Reading reading;
     private final @Nullable ScanSize[] unjoined;
     private final OptionalDouble tenantShare;
+    private @Nullable PageList tenantPages;
 
     /** @param requests none of a feed */
     public ScanSizes(List<ScanRequest> requests, TablesAtBatch at, TableCaches caches, Cancellation cancellation) {
@@ -78,6 +81,13 @@ public final class ScanSizes {
         return tenantShare;
     }
 
+    /** Whether this node has most of that tenant's pages of the table on its disk, as its owner does. */
+    public boolean isTenantKept() {
+        PageList pages = tenantPages;
+        return pages != null
+                && 2 * IntStream.range(0, pages.size()).filter(pages::isLocal).count() > pages.size();
+    }
+
     /** No fewer than all scans read. */
     public double mostRows() {
         double rows = 0;
@@ -92,6 +102,7 @@ public final class ScanSizes {
             for (Filter term : Filter.conjuncts(requests.get(scan).filter())) {
                 PageSearch search = search(scan, term, Predicate.All.TRUE);
                 if (search != null) {
+                    tenantPages = search.pages();
                     return OptionalDouble.of(Math.min(
                             1, (double) search.entries() / search.view().coveredRows()));
                 }

@@ -114,7 +114,7 @@ public sealed interface Predicate {
             Value min = stats.min();
             Value max = stats.max();
             return values.listed() < 0 && min != null && max != null
-                    ? Math.max(LEAST_SHARE, values.share(min, max))
+                    ? Math.max(values.isStriped() ? 0 : LEAST_SHARE, values.share(min, max))
                     : selectivity();
         }
     }
