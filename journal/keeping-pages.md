@@ -54,5 +54,5 @@ A tenant that is a number in one table and text in another used to have one owne
 
 ## What is not done
 
-- A version is served at most 5 s after it is found. Of a merged run that takes longer to fetch, the largest tenants miss until it is there. The design would use the old runs meanwhile, but strays hold only for a version's own runs.
+- A version is served at most 20 s after it is found, or a sixth of `tables.retention`. Of a merged run that takes longer to fetch, the largest tenants miss until it is there. The design would use the old runs meanwhile, but strays hold only for a version's own runs.
 - The table of a column's strings is never emptied. Once it is full, new runs keep tables of their own, and grouping across them costs more until the node restarts.

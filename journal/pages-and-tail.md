@@ -103,5 +103,5 @@ The node has 8 cores. These are the tenants' waits at 12,000 queries a second, i
 | 2 | 1.3, 25 | 0.46 | 3.3, **356** | 1.02 |
 | 3 | 1.2, 20 | 0.43 | 1.8, **281** | 1.10 |
 
-So at 2M rows the node no longer holds 12,000 a second under 100 ms. A tenant there has some tens of rows, so the likely cause is the fixed cost of finding and opening a page in each run, which a slice did not have.
+[Later work](tail-at-the-peak.md#where-everything-fits) closed half of that gap. At that time, at 2M rows the node no longer held 12,000 a second under 100 ms. A tenant there has some tens of rows, so the likely cause is the fixed cost of finding and opening a page in each run, which a slice did not have.
 No profile was taken, and the new build's CPU for a query was cut from the kept output. Under 1% of its queries failed, among them two templates with the streamed percentile's fault, which has been mended since. No checked answer was wrong.

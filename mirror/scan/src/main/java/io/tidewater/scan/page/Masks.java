@@ -32,7 +32,7 @@ final class Masks {
             return view.parts().table().rewrites().isEmpty() ? count : retainBySegments(view, block, count, buffers);
         }
         int[] rows = buffers.rows;
-        int suspects = window.hasRewrites() ? findSuspects(view, window, block, count, buffers) : 0;
+        int suspects = window.hasRewrites() ? findSuspects(wanted, view, window, block, count, buffers) : 0;
         if (suspects == 0) {
             return wanted == Rows.REWRITTEN ? 0 : count;
         }
@@ -53,7 +53,8 @@ final class Masks {
     }
 
     /** Lists the rows whose first key column a rewrite may have, and their places among the chosen. */
-    private static int findSuspects(IndexView view, TailWindow window, Block block, int count, Buffers buffers) {
+    private static int findSuspects(
+            Rows wanted, IndexView view, TailWindow window, Block block, int count, Buffers buffers) {
         Stretches stretches = buffers.stretches;
         stretches.byValue(block, view.keyColumns().getFirst(), count, buffers);
         int[] starts = stretches.starts;
@@ -61,7 +62,10 @@ final class Masks {
         int[] found = buffers.found;
         int suspects = 0;
         for (int i = 0, all = window.findRewritten(stretches.codes, stretches.size(), found); i < all; i++) {
-            for (int place = starts[found[i]]; place < starts[found[i] + 1]; place++) {
+            int first = starts[found[i]];
+            int piece = wanted == Rows.LIVE ? block.pieceOf(buffers.rows[first]) : TailWindow.OF_FILE;
+            int end = window.mayReplace(stretches.codes[found[i]], piece) ? starts[found[i] + 1] : first;
+            for (int place = first; place < end; place++) {
                 buffers.places[suspects] = place;
                 buffers.otherRows[suspects++] = buffers.rows[place];
             }

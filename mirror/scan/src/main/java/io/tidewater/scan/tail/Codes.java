@@ -22,18 +22,18 @@ public final class Codes {
 
     /** Whether two rows that are not NULL have the same value. */
     public static boolean equal(ColumnVector vector, int row, int other) {
-        return switch (vector) {
-            case LongVector numbers -> numbers.values()[row] == numbers.values()[other];
-            case BytesVector strings ->
-                strings.entry(row) == strings.entry(other)
-                        || (strings.length(row) == strings.length(other)
-                                && Words.equal(
-                                        strings.data(),
-                                        strings.start(row),
-                                        strings.data(),
-                                        strings.start(other),
-                                        strings.length(row)));
-        };
+        if (vector instanceof BytesVector strings) {
+            return strings.entry(row) == strings.entry(other)
+                    || (strings.length(row) == strings.length(other)
+                            && Words.equal(
+                                    strings.data(),
+                                    strings.start(row),
+                                    strings.data(),
+                                    strings.start(other),
+                                    strings.length(row)));
+        }
+        long[] numbers = ((LongVector) vector).values();
+        return numbers[row] == numbers[other];
     }
 
     /**

@@ -19,6 +19,11 @@ record Piece(Batches batches, TailColumn[] columns) {
 
     /** Whether any of so many rows from one on has the key. */
     boolean hasKey(int first, int rows, ColumnVector[] key, int keyRow) {
+        // A parent's children are mostly numbered in a row.
+        long guess = columns[key.length - 1].distance(first, key[key.length - 1], keyRow);
+        if (guess > 0 && guess < rows && hasKey(first + (int) guess, key, keyRow)) {
+            return true;
+        }
         for (int row = first; row < first + rows; row++) {
             if (hasKey(row, key, keyRow)) {
                 return true;

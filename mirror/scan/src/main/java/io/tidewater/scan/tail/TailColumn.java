@@ -33,7 +33,7 @@ final class TailColumn {
     /**
      * It may keep the vector's NULLs and strings, but not its numbers or codes.
      *
-     * @param shared is used if it has all the strings already, so that unique ones never fill it
+     * @param shared gets new strings only if they repeat in the vector, so that unique ones never fill it
      */
     TailColumn(ColumnVector vector, @Nullable StringTable shared) {
         nulls = vector.nulls();
@@ -70,14 +70,19 @@ final class TailColumn {
         for (int row = 0; row < strings.size(); row++) {
             codes[strings.entry(row)] |= strings.isNull(row) ? 0 : 1;
         }
-        return table.findAll(strings.data(), strings.offsets(), codes) ? codes : null;
+        // One row without a code has its whole batch spelled out, with the rows of pages that follow it.
+        boolean repeat = strings.codes() != null && 4L * codes.length <= 3L * strings.size();
+        boolean hasAll = repeat
+                ? table.internAll(strings.data(), strings.offsets(), codes)
+                : table.findAll(strings.data(), strings.offsets(), codes);
+        return hasAll ? codes : null;
     }
 
     private static long number(ColumnVector vector, int @Nullable [] codes, int row) {
-        return switch (vector) {
-            case LongVector numbers -> numbers.values()[row];
-            case BytesVector strings -> codes == null ? strings.entry(row) : codes[strings.entry(row)];
-        };
+        if (vector instanceof BytesVector strings) {
+            return codes == null ? strings.entry(row) : codes[strings.entry(row)];
+        }
+        return ((LongVector) vector).values()[row];
     }
 
     private long number(int row) {
@@ -96,7 +101,32 @@ final class TailColumn {
         return number(row) == ((LongVector) vector).values()[vectorRow];
     }
 
-    void addTo(ColumnBuffer buffer, int row) {
+    /** By how much the vector's number exceeds a row's. Zero for strings. */
+    long distance(int row, ColumnVector vector, int vectorRow) {
+        return vector instanceof LongVector numbers ? numbers.values()[vectorRow] - number(row) : 0;
+    }
+
+    /** Adds the rows in the low halves of {@code rows[first + picked[i]]}, for the picks from one up to another. */
+    void addTo(ColumnBuffer buffer, long[] rows, int first, int[] picked, int from, int to) {
+        int shift = buffer.size() - from;
+        if (nulls == null && table == null && offsets == null) {
+            long[] numbers = buffer.addNumbers(to - from);
+            for (int i = from; i < to; i++) {
+                numbers[shift + i] = number((int) rows[first + picked[i]]);
+            }
+        } else if (nulls == null && table != null && buffer.takesCodesOf(table)) {
+            int[] codes = buffer.addCodes(table, to - from);
+            for (int i = from; i < to; i++) {
+                codes[shift + i] = (int) number((int) rows[first + picked[i]]);
+            }
+        } else {
+            for (int i = from; i < to; i++) {
+                addTo(buffer, (int) rows[first + picked[i]]);
+            }
+        }
+    }
+
+    private void addTo(ColumnBuffer buffer, int row) {
         if (nulls != null && Bits.get(nulls, row)) {
             buffer.appendNull(table);
         } else if (table != null) {

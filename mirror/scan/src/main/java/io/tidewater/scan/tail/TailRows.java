@@ -64,9 +64,12 @@ public final class TailRows {
     /** Adds a column's value in row {@code first + picked[i]}, for each of the first so many. */
     public void read(Column column, int first, int[] picked, int count, ColumnBuffer into) {
         int place = TailLayout.placeIn(columns, column.id());
-        for (int i = 0; i < count; i++) {
-            long row = rows[first + picked[i]];
-            pieces[(int) (row >>> Integer.SIZE)].columns()[place].addTo(into, (int) row);
+        for (int from = 0, to = 1; from < count; from = to++) {
+            int piece = pieceOf(first + picked[from]);
+            while (to < count && pieceOf(first + picked[to]) == piece) {
+                to++;
+            }
+            pieces[piece].columns()[place].addTo(into, rows, first, picked, from, to);
         }
     }
 }

@@ -66,7 +66,7 @@ public final class TailWindow {
 
     /**
      * Lists the places of those of the first so many codes that a rewrite may have in its first key column, and returns their number.
-     * Its first loops have no branches, so that their cache misses overlap.
+     * Its loops have no branches, so that their cache misses overlap.
      */
     public int findRewritten(long[] codes, int count, int[] found) {
         Arrays.fill(found, 0, count, 0);
@@ -81,18 +81,15 @@ public final class TailWindow {
             found[listed] = i;
             listed += hit;
         }
-        int confirmed = 0;
-        for (int i = 0; i < listed; i++) {
-            found[confirmed] = found[i];
-            confirmed += hasRewriteOf(Codes.hash(codes[found[i]])) ? 1 : 0;
-        }
-        return confirmed;
+        return listed;
     }
 
-    private boolean hasRewriteOf(long hashOfFirstColumn) {
+    /** False only if no rewrite after the piece has the code in its first key column. Unlike the list, it is seldom wrong. */
+    public boolean mayReplace(long code, int piece) {
+        long hash = Codes.hash(code);
         for (Chains table : rewrittenFirstColumns) {
-            int newest = table.first(hashOfFirstColumn);
-            if (newest != Chains.END && table.piece(newest) - tail.firstPiece() >= from) {
+            int newest = table.first(hash);
+            if (newest != Chains.END && table.piece(newest) - tail.firstPiece() >= Math.max(from, piece + 1)) {
                 return true;
             }
         }

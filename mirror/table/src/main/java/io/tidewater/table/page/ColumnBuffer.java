@@ -319,7 +319,7 @@ public final class ColumnBuffer {
     }
 
     /** Adds rows, whose values the caller writes to the array. */
-    long[] addNumbers(int count) {
+    public long[] addNumbers(int count) {
         size += count;
         if (size > numbers.length) {
             numbers = Arrays.copyOf(numbers, Math.max(size, 2 * numbers.length));
@@ -327,12 +327,12 @@ public final class ColumnBuffer {
         return numbers;
     }
 
-    boolean takesCodesOf(StringTable other) {
+    public boolean takesCodesOf(StringTable other) {
         return size == 0 || other.equals(table);
     }
 
     /** Adds rows, whose codes the caller writes to the array. */
-    int[] addCodes(StringTable of, int count) {
+    public int[] addCodes(StringTable of, int count) {
         if (!of.equals(tableOfRest)) {
             Arrays.fill(codes, 0);
             tableOfRest = of;

@@ -73,7 +73,7 @@ public final class StringTable {
      * Replaces each mark that is not zero by the code of the string between those offsets. Returns false, with the marks spoilt, if
      * there is no room for one.
      */
-    boolean internAll(byte[] bytes, int[] offsets, int[] marks) {
+    public boolean internAll(byte[] bytes, int[] offsets, int[] marks) {
         return codeAll(bytes, offsets, marks, true);
     }
 
