@@ -50,7 +50,7 @@ A tenant that is a number in one table and text in another used to have one owne
 | Knowing a file after a restart | By a hash of the part's bytes, which its directory has. | The disk cache's blocks go by the newest entries of the logs, and so are lost after `tables.retention`. A run's pages are good for days. |
 | A crash | Nothing is synced for safety. Every chunk has a checksum, and one that fails is fetched again. | |
 | Dropping some pages | The rest are copied to a new file. | Java cannot punch holes, and it is rare: pages that are no longer wanted stay until their room is. |
-| When to look at the plan again | Every 5 s, and at once when a node comes or goes. | The loader of slices waited 30 s, since loading cost cores. Fetching does not. |
+| When to look at the plan again | Every 5 to 30 s, by what a plan costs, and at once when a node comes or goes. | The loader of slices waited 30 s, since loading cost cores. Fetching does not. |
 
 ## What is not done
 

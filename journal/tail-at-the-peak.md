@@ -25,6 +25,9 @@ The gains of these changes were not measured one by one.
 
 Two cliffs remain. Once apply lags by more than the tail holds, which is about 70 million rows in 1.9 GB (computed), tenants scan the pending segments. And a new index rebuilds its table's tail while queries wait. A dropped column no longer does.
 
+At the full size, with 5,000 queries a second on eight nodes, the tails took 0.5 GB and 2.8% of a node's samples. Reading pages took 22%, of which the deletes' sieves had 6.6% and the tail's filters 3.4%: both wait for memory.
+Deciding which pages to keep took 3.5%, since it looked at every page for each version. A plan now remembers the parts that lack nothing, which was not measured again.
+
 ## Deletes
 
 Each position made its own list of every file's masks, four times a second, and the first queries of a version made the sieves. A stretch took two sieves and about six cache misses.
@@ -59,6 +62,8 @@ Before, 12,000 a second had a p99 of 231 to 356 ms, on another machine. `fa705ca
 No method has over 2%. In a node's second minute the compiler takes a further quarter of its processor time, in both releases. Only 8% of the samples ran in its slow code, so we were wrong to suspect that.
 
 A filter of each page's labels would spare a small tenant most of its pages in new runs. Reading labels was 1.6% of the samples, so it was not built.
+
+**Five panels,** from 10M rows and for 40 s, in turn with 0.5.1 on the same machine: a p99 of 9.6, 10.8 and 12.3 ms against 8.7, 9.0 and 1,152. The host took cores during the last of each. The lookup by key has slowed most, from a median of 2.5 ms to 3.5, and the cause was not sought.
 
 ## Other schemas
 

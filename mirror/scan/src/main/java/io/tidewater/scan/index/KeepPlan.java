@@ -11,6 +11,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * Which pages of indexes by tenant a node keeps: those of the smallest tenants in its buckets, as far as it has room. Tenants visit
@@ -44,6 +45,9 @@ final class KeepPlan {
     private final long[] bytesOfLabels;
     private final long mostWeight;
     private final long firstWeight;
+
+    /** The parts that lacked none of its pages, with the bytes that they then kept. */
+    private final Map<StoredPart, Long> fulfilled = new ConcurrentHashMap<>();
 
     private KeepPlan(BucketRanks ranks, long[] labels, long[] bytesOfLabels, long mostWeight, long firstWeight) {
         this.ranks = ranks;
@@ -121,6 +125,15 @@ final class KeepPlan {
 
     BucketRanks ranks() {
         return ranks;
+    }
+
+    /** Spares a look at each page of a part that is as it was. At billions of rows those are a million for each version. */
+    boolean isFulfilledBy(StoredPart part, long keptBytes) {
+        return fulfilled.getOrDefault(part, -1L) == keptBytes;
+    }
+
+    void noteFulfilled(StoredPart part, long keptBytes) {
+        fulfilled.put(part, keptBytes);
     }
 
     /** Whether it may want any page of the part. */

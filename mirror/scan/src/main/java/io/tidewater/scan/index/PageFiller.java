@@ -106,7 +106,9 @@ final class PageFiller {
         boolean isOverdue = isOverdue();
         for (Candidate candidate : byTenant) {
             StoredPart part = candidate.part();
-            if (!plan.concerns(candidate) || hasAll(part)) {
+            KeptPages kept = part.kept();
+            long keptBytes = kept == null ? 0 : kept.bytes();
+            if (!plan.concerns(candidate) || hasAll(part) || plan.isFulfilledBy(part, keptBytes)) {
                 continue;
             }
             if (!part.isListed()) {
@@ -126,6 +128,9 @@ final class PageFiller {
                     bytes += length;
                     ownBytes += plan.ranks().of(least, greatest) == BucketRanks.OWN ? length : 0;
                 }
+            }
+            if (firstPages.isEmpty() && laterPages.isEmpty()) {
+                plan.noteFulfilled(part, keptBytes);
             }
             addRequests(part, directory, firstPages, first);
             addRequests(part, directory, laterPages, later);

@@ -40,7 +40,11 @@ public final class PageKeeper {
     /** Less is fetched in about a second, in any order. */
     private static final long FEW_BYTES = 256 << 20;
 
-    private static final Duration PLAN_LIFE = Duration.ofSeconds(5);
+    /** A plan lasts so many times as long as it took to make, within these bounds. */
+    private static final int PLAN_LIFE_FACTOR = 200;
+
+    private static final Duration SHORTEST_PLAN_LIFE = Duration.ofSeconds(5);
+    private static final Duration LONGEST_PLAN_LIFE = Duration.ofSeconds(30);
     /** A node that starts does not know its peers at once, and so neither its buckets. */
     private static final Duration SETTLING = Duration.ofSeconds(30);
     /** Nor does it know which tables its queries read. */
@@ -66,7 +70,7 @@ public final class PageKeeper {
     private volatile @Nullable KeepPlan plan;
     private volatile @Nullable Progress progress;
     private volatile boolean keepsUnusedTables = true;
-    private long plannedNanos;
+    private long planEndsNanos;
     /** The version for which nothing was left to do under the plan, and the bytes that it then kept. */
     private @Nullable Map<Integer, TableState> finished;
 
@@ -98,7 +102,7 @@ public final class PageKeeper {
     public boolean step(Map<Integer, TableState> version, BucketRanks ranks, Set<Integer> tablesInUse, Duration limit) {
         KeepPlan current = plan;
         boolean isNew = current == null || !current.ranks().equals(ranks);
-        boolean isDue = environment.nanoTime() - plannedNanos >= PLAN_LIFE.toNanos();
+        boolean isDue = environment.nanoTime() - planEndsNanos >= 0;
         if (!isNew && !isDue && finished == version && finishedBytes == keptBytes()) {
             return false;
         }
@@ -167,6 +171,7 @@ public final class PageKeeper {
             keepsUnusedTables = false;
             stock = stockOf(version, tablesInUse, ranks);
         }
+        long tookNanos = 0;
         if (most > room || most - keptBytes() > FEW_BYTES) {
             List<Candidate> concerned =
                     stock.byTenant.stream().filter(next::concerns).toList();
@@ -177,6 +182,7 @@ public final class PageKeeper {
             if (filler.isOverdue()) {
                 return null;
             }
+            long begunNanos = environment.nanoTime();
             next = KeepPlan.within(
                     room,
                     ranks,
@@ -184,8 +190,10 @@ public final class PageKeeper {
                             .filter(candidate -> candidate.isOfOneTenant()
                                     || candidate.part().isListed())
                             .toList());
+            tookNanos = environment.nanoTime() - begunNanos;
         }
-        plannedNanos = environment.nanoTime();
+        planEndsNanos = environment.nanoTime()
+                + Math.clamp(PLAN_LIFE_FACTOR * tookNanos, SHORTEST_PLAN_LIFE.toNanos(), LONGEST_PLAN_LIFE.toNanos());
         plan = next;
         return next;
     }
