@@ -47,7 +47,7 @@ Twenty polls each rested for twenty times their work, so each took its twentieth
 | Longer rests | Tests and small databases would wait too, by the chance of one slow look. |
 | **A row from the event trigger, the tripwires, the newest oid, and roles** | Chosen, with a sweep whose period is in proportion to the catalog. Up to about 500 tables it comes at every tick, as before. |
 
-A look that has taken 50 ms runs on a connection of its own, so that the ticks go on. The digest of privileges is polled as before, since it alone finds `REASSIGN OWNED`.
+A look that has taken 50 ms runs on another connection, so that the ticks go on. A connection for each such look made 57 in 20 idle seconds among 800 tables on a crowded machine, so those that queue up share one. The digest of privileges is polled as before, since it alone finds `REASSIGN OWNED`.
 
 Each commit with DDL copied capture's whole catalog, and each look at access read every relation. The catalog is now made of persistent maps, and a look reads only the relations whose hashes changed.
 
@@ -56,6 +56,15 @@ An eighth was the audit's list of tables, which sorted them all by mistake, and 
 
 **Staleness during a migration of every schema has no figure.** In the one try, beside another cluster on the same three cores, capture reported waits of 5 to 7 s. Its profile was led by looks at access, which still sort and compare all entries, and by the catalog's patches, which have since been made from the changed entries alone.
 **A trickle over all tables is as it was.** Each table still gets a Parquet file in each batch and round. Under 1 kB a row needs small tables' changes to share one.
+
+## What a review found
+
+| fault | cause | change |
+|---|---|---|
+| A role that passed its name and its privilege to a new role in one transaction went on reading. | A relation's hash has its grantees' names, so its row was not read again. | Any change of roles has all relations read. |
+| `pg_restore --clean` failed with a deadlock on a slow machine. | It locks the receipts first. Capture held other tables of its own while it waited for those, and after a second PostgreSQL ends the later waiter. | Capture locks them first too. |
+| A column's grant went unnoticed under `-c search_path=tenant-7`. | Such a path has no quotes, and the name was split at its dash. | Words are also split at commas and spaces alone. |
+| A record of exclusions that met an install's lock waited for the next sweep. | The poll counted as done. | It asks for another. |
 
 ## Two migrations that closed a table
 

@@ -7,8 +7,10 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Tells when a large catalog is worth reading again, at a cost that does not grow with it. The event triggers leave a
@@ -25,6 +27,11 @@ public final class CatalogChanges {
     private final SourceConnections links;
     private final Executor inTurn;
     private final AtomicLong version = new AtomicLong();
+    private final AtomicInteger queued = new AtomicInteger();
+
+    /** Used only {@link #inTurn}. */
+    private @Nullable SourceConnection shared;
+
     private List<Long> signs = List.of();
     private long sweptNanos;
     private long rows;
@@ -70,14 +77,26 @@ public final class CatalogChanges {
         return rows >= FEW_ROWS;
     }
 
-    /** Runs a look on a connection of its own, after those that were asked for earlier. */
+    /** Runs a look beside the caller, after those that were asked for earlier. Looks that queue up share a connection and its caches. */
     <T> CompletableFuture<T> aside(Function<SourceConnection, T> look) {
-        return CompletableFuture.supplyAsync(
-                () -> {
-                    try (SourceConnection link = links.connect()) {
-                        return look.apply(link);
-                    }
-                },
-                inTurn);
+        queued.incrementAndGet();
+        return CompletableFuture.supplyAsync(() -> take(look), inTurn);
+    }
+
+    private <T> T take(Function<SourceConnection, T> look) {
+        boolean isSound = false;
+        try {
+            if (shared == null) {
+                shared = links.connect();
+            }
+            T found = look.apply(shared);
+            isSound = true;
+            return found;
+        } finally {
+            if ((queued.decrementAndGet() == 0 || !isSound) && shared != null) {
+                shared.close();
+                shared = null;
+            }
+        }
     }
 }
