@@ -89,3 +89,8 @@ The target of 30 ns is missed. With caches of 40 MB, three queries of line items
 | Checksums | Under 1% | Under 1% |
 
 We had guessed at passes and checksums. They cost little: the time is spread over the client's work for each request, the codecs and threads that hand over to each other. Both nodes were under two minutes old, so the compiler had a share too.
+
+## TPC-H got slower
+
+On a fresh node with 4 cores, at a load of 137 and with two warm runs, scale 1 took 1.03 of DuckDB's time on Parquet, and 0.92 of its processor time. [It had been 0.50](streaming.md). All answers were equal.
+The executor's new loops came at the same time, and the two were not timed apart. In a profile of eight of the queries the compiler had 35% and scans 21%, with no method of theirs over 1%. Query 18 took ten times DuckDB's, mostly in the table of keys.
