@@ -13,7 +13,8 @@ import java.util.function.Supplier;
 /** Keeps only as many reads and uploads open as fill a node's link. More would queue in the store, before the logs' and the queries'. */
 public final class ThrottledStore implements ObjectStore {
     static final int READS = 32;
-    static final int UPLOADS = 4;
+    /** A store node of one core takes an upload at about 9 MB/s. See journal/portal-at-full-size.md. */
+    static final int UPLOADS = 8;
 
     /** A fair semaphore that waits through the environment, as a {@link Turn} does. */
     private final class Permits {
