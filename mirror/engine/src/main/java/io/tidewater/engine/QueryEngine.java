@@ -166,6 +166,11 @@ public final class QueryEngine implements AutoCloseable {
         };
     }
 
+    /** Translates in its turn. A crowd that did so at once would starve the node's other threads, and the compiler that would make it quick. */
+    public <T> T translate(RunningQuery query, Supplier<T> task) {
+        return admission.onCore(query, task);
+    }
+
     /** Reads a few rows by their keys. */
     public <T> T lookUp(RunningQuery query, Supplier<T> task) {
         return admission.turn(Stage.LOOKUP, query, task);

@@ -104,6 +104,11 @@ public final class Admission implements AutoCloseable {
         }
     }
 
+    public <T> T onCore(RunningQuery query, Supplier<T> task) {
+        query.join(this);
+        return query.onCore(task);
+    }
+
     /** Within a quick turn, once the query knows its rows. Large ones may stand still for long, so they have places of their own. */
     public void enterQuickLane(RunningQuery query, long rows) {
         query.expectRows(rows);

@@ -24,6 +24,10 @@ final class Effort {
         usedNanos.addAndGet(nanos);
     }
 
+    void noteBegun() {
+        add(1);
+    }
+
     long usedNanos() {
         return usedNanos.get();
     }

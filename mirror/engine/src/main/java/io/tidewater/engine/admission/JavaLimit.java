@@ -18,6 +18,7 @@ final class JavaLimit {
     private final long processorAtStart = THREADS.getCurrentThreadCpuTime();
     private long limitNanos;
     private boolean isLarge;
+    private boolean readsMuch;
 
     JavaLimit(Duration limit) {
         limitNanos = limit.toNanos();
@@ -28,7 +29,7 @@ final class JavaLimit {
     }
 
     void expect(long nanos) {
-        isLarge |= nanos >= Seat.SMALL_NANOS;
+        readsMuch |= nanos >= Seat.SMALL_NANOS;
     }
 
     /** Never on another thread. */
@@ -42,6 +43,10 @@ final class JavaLimit {
     }
 
     boolean hasProvedLarge() {
-        return isLarge;
+        return isLarge || readsMuch;
+    }
+
+    boolean readsMuch() {
+        return readsMuch;
     }
 }

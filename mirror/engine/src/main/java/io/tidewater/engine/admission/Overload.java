@@ -229,7 +229,7 @@ final class Overload {
             refuse(pool.large.last(), pool.queue);
         } else if (pool.stands()
                 && pool.spentNanos < FUTILE_NANOS
-                && newest.traffic == Traffic.POOLED
+                && (newest.traffic == Traffic.POOLED || late.isRelapse())
                 && newest.usedNanos == 0
                 && isCrowding(pool, newest.tenant)) {
             refuse(newest, pool.queue);

@@ -79,6 +79,9 @@ public final class RunningQuery implements Cancellation {
     /** DuckDB may take this long to notice an interrupt. */
     private static final Duration HALT_PATIENCE = Duration.ofSeconds(2);
 
+    /** What a small query may take while its code is not yet compiled. */
+    private static final long COLD_SMALL_NANOS = Duration.ofMillis(20).toNanos();
+
     private static final int DELAYS = Delay.values().length;
     private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
@@ -164,10 +167,6 @@ public final class RunningQuery implements Cancellation {
             wait.run();
             return true;
         });
-    }
-
-    public <T> T atPace(Supplier<T> block) {
-        return onCore(block);
     }
 
     void useThreads(IntSupplier free) {
@@ -268,7 +267,8 @@ public final class RunningQuery implements Cancellation {
 
     /** Its run in Java has the answer. Returns whether it was small. */
     boolean noteAnswer() {
-        provedSmall = !hasProvedLarge();
+        JavaLimit limit = javaLimit;
+        provedSmall = (limit == null || !limit.readsMuch()) && effort.usedNanos() < COLD_SMALL_NANOS;
         return provedSmall;
     }
 
@@ -450,6 +450,13 @@ public final class RunningQuery implements Cancellation {
             joined().fetching.release();
             left = null;
         }
+    }
+
+    /** Keeps the turn of the same statement's translation, which has been let in already. It is not larger for that. */
+    public void follow(RunningQuery translating) {
+        arrivalNanos = translating.arrivalNanos;
+        admission = translating.admission;
+        effort.noteBegun();
     }
 
     void join(Admission to) {

@@ -13,6 +13,7 @@ import java.util.Objects;
 import java.util.SequencedSet;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -125,11 +126,15 @@ final class Schedule {
         dispatch(now);
     }
 
-    /** Lends places anew. A seat that has not been heard of, since it cannot stop or is blocked, counts as large as its silence. */
-    void tick(long now) {
+    /**
+     * Lends places anew. A seat that has not been heard of, since it cannot stop or is blocked, counts as larger for that.
+     *
+     * @param unheard for how long it has kept its place from others since
+     */
+    void tick(long now, ToLongFunction<Seat> unheard) {
         for (Seat seat : running) {
             seat.isGuest = false;
-            change(seat, Math.max(seat.remainingNanos, (now - seat.heardNanos) / 2), false);
+            change(seat, Math.max(seat.remainingNanos, unheard.applyAsLong(seat) / 2), false);
         }
         if (!turns.isEmpty()) {
             makeRoom(null);

@@ -1,13 +1,19 @@
 package io.tidewater.engine.admission;
 
 import io.tidewater.scan.Cancellation;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.locks.LockSupport;
 
 /** Stops and wakes threads as a {@link Schedule} says. */
 final class Scheduler {
+    private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
     private static final int SMALL_PER_CORE = 4;
+
+    /** A thread that gets less of a core than one part in so many is taken to wait for a disk or a socket. */
+    private static final int SLOWEST_SHARE = 16;
 
     private final List<Seat> placed = new ArrayList<>();
     private final Schedule schedule;
@@ -33,7 +39,17 @@ final class Scheduler {
     }
 
     void tick() {
-        change(() -> schedule.tick(System.nanoTime()));
+        change(() -> schedule.tick(System.nanoTime(), Scheduler::unheardNanos));
+    }
+
+    /** A thread that is only short of a core must keep its place, or ever more would be let in to share the cores with it. */
+    private static long unheardNanos(Seat seat) {
+        long silence = System.nanoTime() - seat.heardNanos;
+        if (silence < Seat.SMALL_NANOS || seat.thread.isVirtual() || seat.thread.getState() != Thread.State.RUNNABLE) {
+            return silence;
+        }
+        return Math.max(
+                THREADS.getThreadCpuTime(seat.thread.threadId()) - seat.processorNanos, silence / SLOWEST_SHARE);
     }
 
     void await(Seat seat, Cancellation cancellation) {

@@ -2,7 +2,7 @@ package io.tidewater.engine.admission;
 
 import io.tidewater.engine.Tenant;
 
-/** One thread's claim to a core. Its {@link Schedule} alone changes it. */
+/** One thread's claim to a core. Its {@link Schedule} changes it, under the scheduler's lock. */
 final class Seat {
     /** With less work left, a query is small. */
     static final long SMALL_NANOS = 1_000_000;
@@ -15,6 +15,9 @@ final class Seat {
 
     /** Without a place, its thread stops at the end of its block. */
     volatile boolean hasPlace;
+
+    /** Its thread's clock when it was last heard of. That thread sets it. */
+    volatile long processorNanos;
 
     long number;
     long remainingNanos;

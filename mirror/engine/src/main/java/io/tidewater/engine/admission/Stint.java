@@ -15,7 +15,6 @@ final class Stint implements AutoCloseable {
     private final Scheduler scheduler;
     private final Effort effort;
     private long reportedNanos;
-    private long processorNanos;
 
     /** It queues at once, but waits for nothing. */
     Stint(Scheduler scheduler, Seat seat, Effort effort) {
@@ -66,15 +65,15 @@ final class Stint implements AutoCloseable {
 
     private void begin() {
         reportedNanos = System.nanoTime();
-        processorNanos = processorTime();
+        seat.processorNanos = processorTime();
         scheduler.add(seat, effort.remainingNanos());
         CURRENT.set(this);
     }
 
     private void measure() {
         long now = processorTime();
-        effort.add(now - processorNanos);
-        processorNanos = now;
+        effort.add(now - seat.processorNanos);
+        seat.processorNanos = now;
         reportedNanos = System.nanoTime();
     }
 

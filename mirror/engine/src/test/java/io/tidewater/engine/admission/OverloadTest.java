@@ -149,6 +149,15 @@ class OverloadTest {
     }
 
     @Test
+    void aPoolThatNeverHadTimeToSpareIsCutOnceItsQueriesAreLate() {
+        queue(4 * MOST_WAITING, POOL, SMALL, 0);
+        pass(2400);
+        assertThat(refusedOf(queue(3, POOL, SMALL, 0))).isZero();
+        pass(160);
+        assertThat(refusedOf(queue(3, POOL, SMALL, 0))).isEqualTo(3);
+    }
+
+    @Test
     void aTenantWhoFloodsAPoolIsTurnedAwayAlone() {
         standFull(POOLED, 0);
         assertThat(refusedOf(queue(9, tenant(2), POOLED, 0))).isZero();

@@ -66,7 +66,7 @@ class ScheduleTest {
         Seat analysis = add("ana/", 1000);
         assertThat(analysis.hasPlace).isFalse();
 
-        schedule.tick(now);
+        schedule.tick(now, _ -> 0);
         assertThat(analysis.hasPlace).isTrue();
         var _ = add("pool/b", 0);
         assertThat(analysis.hasPlace).isTrue();
@@ -78,7 +78,7 @@ class ScheduleTest {
         Seat small = add("pool/a", 0);
         assertThat(small.hasPlace).isFalse();
 
-        schedule.tick(now + 10 * MILLI);
+        schedule.tick(now + 10 * MILLI, _ -> 10 * MILLI);
 
         assertThat(small.hasPlace).isTrue();
         assertThat(stuck).filteredOn(seat -> seat.hasPlace).hasSizeLessThanOrEqualTo(2);
@@ -134,7 +134,7 @@ class ScheduleTest {
                 left.put(present.getLast(), work + 1);
             }
             if (milli % 10 == 0) {
-                schedule.tick(now);
+                schedule.tick(now, _ -> 0);
             }
             List<Seat> running = present.stream().filter(seat -> seat.hasPlace).toList();
             assertThat(running).hasSizeBetween(cores, 2 * cores + Math.max(1, cores / 4));

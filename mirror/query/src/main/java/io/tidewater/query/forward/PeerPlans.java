@@ -6,6 +6,8 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.hash.HashCode;
 import io.tidewater.base.Json;
+import io.tidewater.engine.QueryEngine;
+import io.tidewater.engine.admission.RunningQuery;
 import io.tidewater.follow.Database;
 import io.tidewater.query.plan.QueryPlan;
 import io.tidewater.query.plan.RecurringCache;
@@ -24,6 +26,7 @@ import org.jspecify.annotations.Nullable;
 public final class PeerPlans {
     private static final int MOST_CHARACTERS = 16 << 20;
 
+    private final QueryEngine engine;
     private final Translations translations;
     private final NewestAccess ownAccess;
     private final Supplier<OwnObjects> views;
@@ -39,7 +42,9 @@ public final class PeerPlans {
     private final Cache<String, SourceAccess> records =
             Caffeine.newBuilder().executor(Runnable::run).weakValues().build();
 
-    public PeerPlans(Translations translations, NewestAccess ownAccess, Supplier<OwnObjects> views) {
+    public PeerPlans(
+            QueryEngine engine, Translations translations, NewestAccess ownAccess, Supplier<OwnObjects> views) {
+        this.engine = engine;
         this.views = views;
         this.translations = translations;
         this.ownAccess = ownAccess;
@@ -96,14 +101,15 @@ public final class PeerPlans {
         }
 
         /** Empty if the plan comes out otherwise here. */
-        Optional<QueryPlan> at(Snapshot snapshot) {
+        Optional<QueryPlan> at(Snapshot snapshot, RunningQuery running) {
             Translated known = last;
             RelationNamespace namespace = translations.namespace(snapshot, views.get());
             if (known != null && known.plan().namespace().equals(namespace)) {
                 translations.keep(known);
                 return Optional.of(known.plan());
             }
-            Optional<Translated> made = definition.translate(translations, namespace, snapshot, record);
+            Optional<Translated> made =
+                    engine.translate(running, () -> definition.translate(translations, namespace, snapshot, record));
             last = made.orElse(null);
             return made.map(Translated::plan);
         }

@@ -131,7 +131,8 @@ public final class PeerRuns {
         } catch (ReadException _) {
             return Declined.UNAVAILABLE;
         }
-        return snapshot.flatMap(at -> defined.at(at)
+        var translating = new RunningQuery(run.account(), run.traffic(), caller);
+        return snapshot.flatMap(at -> defined.at(at, translating)
                         .map(plan -> work.apply(bind(plan, defined, new Scope(run, defined.database(), at), caller))))
                 .orElse(Declined.UNABLE);
     }

@@ -209,7 +209,7 @@ public final class BoundQuery {
 
     /** The threads that may work beside its own, for as long as the statement has free ones. */
     public Helpers helpers(Cancellation statement) {
-        return new Helpers(running.helpedBy(HELPERS), statement, block -> running.atPace(block::getAsBoolean));
+        return new Helpers(running.helpedBy(HELPERS), statement, block -> running.onCore(block::getAsBoolean));
     }
 
     public QueryPlan plan() {

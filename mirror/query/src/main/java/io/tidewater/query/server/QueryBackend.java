@@ -69,7 +69,7 @@ public final class QueryBackend implements Backend, AutoCloseable {
         var translations = new Translations(context.metrics());
         var division = new Division(context, () -> mirror.latest(Database.LIVE));
         var runs = new PeerRuns(
-                context, mirror, router, new PeerPlans(translations, users.access(), users.views()::current));
+                context, mirror, router, new PeerPlans(engine, translations, users.access(), users.views()::current));
         asOwner = new ThisNode(context.self().name(), runs::answer, engine::queued, sessionThreads(), peers);
         asOwner.offer(peers, Spreading.SHARE, runs::answerShare);
         var owners = new Owners(asOwner, peers, context.environment());
@@ -77,6 +77,7 @@ public final class QueryBackend implements Backend, AutoCloseable {
         shared = new Shared(
                 context,
                 mirror,
+                engine,
                 router,
                 new Forwarder(context, peers, asOwner, owners, division, engine, maintained),
                 maintained,

@@ -114,6 +114,9 @@ public final class QueryRunner implements AutoCloseable {
     private long transactions;
     private @Nullable Context context;
 
+    /** The turn of the last statement that was prepared, until one runs. */
+    private @Nullable RunningQuery lastTurn;
+
     QueryRunner(Shared shared, Client client, SessionReads reads, SessionViews views, CompanionSession companion) {
         this.companion = companion;
         this.views = views;
@@ -209,8 +212,8 @@ public final class QueryRunner implements AutoCloseable {
         Optional<Snapshot> likely = reads.likely();
         List<Integer> oids = PreparedQuery.oids(declaredTypes);
         try {
-            var prepared =
-                    new PreparedQuery(statement, query, declaredTypes, read(enter(likely), query, oids), transactions);
+            var prepared = new PreparedQuery(
+                    statement, query, declaredTypes, readInTurn(enter(likely), query, oids), transactions);
             if (prepared.readsOnlyNodeState()
                     || (reads.latest().isPresent()
                             && likely.filter(it -> description.holdsBack(it, query))
@@ -219,13 +222,21 @@ public final class QueryRunner implements AutoCloseable {
                 return prepared;
             }
         } catch (PgException e) {
-            if (e.state() == SqlState.SYNTAX_ERROR) {
+            if (e.state() == SqlState.SYNTAX_ERROR || e.state() == SqlState.INSUFFICIENT_RESOURCES) {
                 throw e;
             }
         }
         Reading reading = read(enter(Optional.of(description.await(query))), query, oids);
         authorize(reading.translated().plan());
         return new PreparedQuery(statement, query, declaredTypes, reading, transactions);
+    }
+
+    /** An overloaded node refuses a statement here, where that wastes least. */
+    private Reading readInTurn(RelationNamespace namespace, String query, List<Integer> oids) {
+        var translating = new RunningQuery(tenants.withoutPlan(), recent.traffic(), reads::checkWanted);
+        Reading reading = shared.engine().translate(translating, () -> read(namespace, query, oids));
+        lastTurn = translating;
+        return reading;
     }
 
     LiteralRules literalRules() {
@@ -365,6 +376,10 @@ public final class QueryRunner implements AutoCloseable {
             reads.checkWanted();
             reads.checkAge(startNanos);
         });
+        if (lastTurn != null) {
+            running.follow(lastTurn);
+            lastTurn = null;
+        }
         activity.started(running);
         var signals = new RowSignals(shared, client);
         Function<@Nullable Snapshot, T> work = snapshot -> QueryEngine.work(reads::checkWanted, () -> {

@@ -4,6 +4,7 @@ import io.tidewater.base.ClusterStatus;
 import io.tidewater.base.NodeContext;
 import io.tidewater.base.peer.QueryPeers;
 import io.tidewater.companion.Companion;
+import io.tidewater.engine.QueryEngine;
 import io.tidewater.engine.admission.SharedPlaces;
 import io.tidewater.follow.Mirror;
 import io.tidewater.query.access.Users;
@@ -19,6 +20,7 @@ import java.util.function.Supplier;
 public record Shared(
         NodeContext context,
         Mirror mirror,
+        QueryEngine engine,
         Router router,
         Forwarder forwarder,
         MaintainedAnswers maintained,
