@@ -114,9 +114,9 @@ public final class QueryEngine implements AutoCloseable {
         }
     }
 
-    /** How many queries wait for a place. */
+    /** How many cheap queries wait. Costly ones may queue all day, and hold up nobody else. */
     public int queued() {
-        return admission.queued();
+        return admission.queuedCheap();
     }
 
     /** For a query that is refused before it gets here. */

@@ -207,6 +207,10 @@ public final class Admission implements AutoCloseable {
         return working.size();
     }
 
+    public int queuedCheap() {
+        return overload.cheapWaiting();
+    }
+
     public int queued() {
         return scheduler.waiting()
                 + Stream.of(quickGate, largeQuickGate, heavyGate, longGate)

@@ -32,6 +32,9 @@ final class Overload {
     /** So a few clients are never refused, however slow the machine is. */
     static final int MOST_WAITING = 32;
 
+    /** With less work left, a query is refused only if such cheap ones alone overload the node. */
+    private static final long COSTLY_NANOS = Duration.ofMillis(20).toNanos();
+
     /** Enough to keep the cores and lanes busy. */
     static final int LARGE_KEPT = 8;
 
@@ -79,6 +82,10 @@ final class Overload {
             usedNanos = effort.usedNanos();
         }
 
+        private boolean isCheap() {
+            return !isPatient && remainingNanos < COSTLY_NANOS;
+        }
+
         private boolean isLarge() {
             return isPatient || remainingNanos >= Seat.SMALL_NANOS;
         }
@@ -117,6 +124,10 @@ final class Overload {
             }
         }
 
+        void passAsPool(long passedNanos, int length) {
+            pass(passedNanos, length, isRelapse() ? length > 0 : Math.max(length, mean) > MOST_WAITING);
+        }
+
         boolean stands(long patienceNanos) {
             return nanos >= (isRelapse() ? RELAPSE_NANOS : patienceNanos);
         }
@@ -138,12 +149,10 @@ final class Overload {
                         .thenComparingLong(waiter -> waiter.number));
         final Multiset<Tenant> tenants = HashMultiset.create();
         final Standing queue = new Standing();
+        final Standing cheapQueue = new Standing();
+        int cheap;
         long largeNanos;
         long spentNanos;
-
-        boolean stands() {
-            return queue.stands(LongMath.saturatedAdd(PATIENCE_NANOS, limitNanos));
-        }
     }
 
     private final int cores;
@@ -155,6 +164,7 @@ final class Overload {
     private long limitNanos = Long.MAX_VALUE;
     private long clockNanos;
     private long credit = MOST_SAVED_REFUSALS;
+    private int cheap;
     private long spentUntil;
     private long refused;
 
@@ -168,9 +178,11 @@ final class Overload {
         synchronized (this) {
             waiter.sinceNanos = clockNanos + GRACE * waiter.usedNanos;
             waiters.add(waiter);
+            cheap += waiter.isCheap() ? 1 : 0;
             if (traffic != Traffic.COSTLY) {
                 Pool pool = pools.computeIfAbsent(tenant.user(), _ -> new Pool());
                 pool.tenants.add(tenant);
+                pool.cheap += waiter.isCheap() ? 1 : 0;
                 if (waiter.isLarge()) {
                     pool.large.add(waiter);
                     pool.largeNanos += waiter.remainingNanos;
@@ -185,6 +197,10 @@ final class Overload {
         admitted.increment();
     }
 
+    synchronized int cheapWaiting() {
+        return cheap;
+    }
+
     synchronized long refused() {
         return refused;
     }
@@ -196,16 +212,19 @@ final class Overload {
         spentUntil = credit == 0 ? clockNanos + 2 * RELAPSE_NANOS : spentUntil;
         credit = Math.min(MOST_SAVED_REFUSALS, credit + MOST_REFUSALS * admitted.sumThenReset());
         for (Pool pool : pools.values()) {
-            int length = pool.tenants.size();
-            boolean isLong = pool.queue.isRelapse() ? length > 0 : Math.max(length, pool.queue.mean) > MOST_WAITING;
-            pool.queue.pass(nanos, length, isLong);
-            if (!isLong) {
+            pool.queue.passAsPool(nanos, pool.tenants.size());
+            pool.cheapQueue.passAsPool(nanos, pool.cheap);
+            if (pool.cheapQueue.nanos == 0) {
                 pool.spentNanos = 0;
             } else if (pool.spentNanos < FUTILE_NANOS) {
                 pool.spentNanos = Math.max(0, pool.spentNanos + (clockNanos < spentUntil ? nanos : -nanos));
             }
         }
-        pools.values().removeIf(pool -> pool.tenants.isEmpty() && pool.queue.mean < 1 && !pool.queue.isRelapse());
+        pools.values()
+                .removeIf(pool -> pool.tenants.isEmpty()
+                        && pool.queue.mean < 1
+                        && !pool.queue.isRelapse()
+                        && !pool.cheapQueue.isRelapse());
         List<Waiter> overdue = waiters.stream()
                 .filter(waiter -> !waiter.isPatient && clockNanos - waiter.sinceNanos > limitNanos)
                 .toList();
@@ -225,14 +244,19 @@ final class Overload {
         boolean isHopeless = pool.large.size() > MOST_WAITING
                 && pool.largeNanos / cores > limitNanos
                 && !newest.tenant.settings().isEmpty();
-        if (isHopeless || (pool.stands() && pool.large.size() > LARGE_KEPT)) {
+        long patienceNanos = LongMath.saturatedAdd(PATIENCE_NANOS, limitNanos);
+        boolean hasManyCostly = pool.tenants.size() - pool.cheap > LARGE_KEPT;
+        boolean cheapStand = pool.cheap > MOST_WAITING - LARGE_KEPT && pool.cheapQueue.stands(patienceNanos);
+        if (hasManyCostly && (isHopeless || pool.queue.stands(patienceNanos))) {
             refuse(pool.large.last(), pool.queue);
-        } else if (pool.stands()
+        } else if (cheapStand && pool.large.size() > LARGE_KEPT) {
+            refuse(pool.large.last(), pool.cheapQueue);
+        } else if (cheapStand
                 && pool.spentNanos < FUTILE_NANOS
                 && (newest.traffic == Traffic.POOLED || late.isRelapse())
                 && newest.usedNanos == 0
                 && isCrowding(pool, newest.tenant)) {
-            refuse(newest, pool.queue);
+            refuse(newest, pool.cheapQueue);
         }
     }
 
@@ -256,8 +280,13 @@ final class Overload {
 
     private void remove(Waiter waiter) {
         Pool pool = pools.get(waiter.tenant.user());
-        if (waiters.remove(waiter) && waiter.traffic != Traffic.COSTLY && pool != null) {
+        if (!waiters.remove(waiter)) {
+            return;
+        }
+        cheap -= waiter.isCheap() ? 1 : 0;
+        if (waiter.traffic != Traffic.COSTLY && pool != null) {
             pool.tenants.remove(waiter.tenant);
+            pool.cheap -= waiter.isCheap() ? 1 : 0;
             pool.largeNanos -= pool.large.remove(waiter) ? waiter.remainingNanos : 0;
         }
     }

@@ -89,6 +89,7 @@ public final class RunningQuery implements Cancellation {
     private final Cancellation client;
     private final Traffic traffic;
     private boolean provedSmall;
+    private volatile @Nullable Thread ownThread;
     private volatile @Nullable Admission admission;
     private volatile long arrivalNanos;
     private final Effort effort = new Effort();
@@ -316,7 +317,12 @@ public final class RunningQuery implements Cancellation {
     }
 
     private void awaitCore(Stint stint) {
-        if (!stint.seat.hasPlace) {
+        if (stint.seat.hasPlace) {
+            return;
+        } else if (!Thread.currentThread().equals(ownThread)) {
+            // Only its own thread stands for it, and for its connection.
+            joined().scheduler.await(stint.seat, this);
+        } else {
             waitingForCores.incrementAndGet();
             try {
                 queue(stage.isInHeavyLane(), checks -> joined().scheduler.await(stint.seat, checks));
@@ -384,9 +390,18 @@ public final class RunningQuery implements Cancellation {
         }
     }
 
-    /** Counts the tasks that these threads are given as its own work. */
+    /** Counts the tasks that these threads are given as its own work. Each queues for a core, and waits for it when it first gives way. */
     public Executor helpedBy(Executor threads) {
-        return task -> threads.execute(() -> helpers.run(task));
+        return task -> threads.execute(() -> helpers.run(() -> help(task)));
+    }
+
+    private void help(Runnable task) {
+        Admission joined = admission;
+        try (var _ = joined == null || Stint.current() != null
+                ? null
+                : new Stint(joined.scheduler, new Seat(tenant, arrivalNanos), effort)) {
+            task.run();
+        }
     }
 
     /** The part of {@link #workNanos} that any thread may ask for, and that grows while a heavy query runs. */
@@ -460,6 +475,7 @@ public final class RunningQuery implements Cancellation {
     }
 
     void join(Admission to) {
+        ownThread = Thread.currentThread();
         if (admission == null) {
             arrivalNanos = System.nanoTime();
             admission = to;

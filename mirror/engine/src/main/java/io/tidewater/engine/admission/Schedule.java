@@ -13,6 +13,7 @@ import java.util.Objects;
 import java.util.SequencedSet;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -78,7 +79,7 @@ final class Schedule {
     private final SequencedSet<Share> turns = new LinkedHashSet<>();
 
     private long numbers;
-    private int seats;
+    private int waiting;
     private int credit = CORES_PER_LOAN;
 
     /** @param placed is told of each seat that gets a place */
@@ -93,7 +94,6 @@ final class Schedule {
                 seat.tenant, tenant -> new Part(shares.computeIfAbsent(tenant.user(), _ -> new Share())));
         part.seats++;
         part.share.seats++;
-        seats++;
         seat.number = numbers++;
         seat.heardNanos = now;
         boolean isFree = turns.isEmpty() && running.size() < cores;
@@ -116,7 +116,6 @@ final class Schedule {
         }
         change(seat, 0, false);
         Part part = partOf(seat);
-        seats--;
         if (--part.seats == 0) {
             parts.remove(seat.tenant);
         }
@@ -127,11 +126,13 @@ final class Schedule {
     }
 
     /**
-     * Lends places anew. A seat that has not been heard of, since it cannot stop or is blocked, counts as larger for that.
+     * Lends places anew. A seat that has not been heard of, since it cannot stop, counts as larger for that. One that is blocked loses its
+     * place, and queues again only with its next update.
      *
-     * @param unheard for how long it has kept its place from others since
+     * @param unheard for how long a seat has computed since it was heard of
      */
-    void tick(long now, ToLongFunction<Seat> unheard) {
+    void tick(long now, ToLongFunction<Seat> unheard, Predicate<Seat> isBlocked) {
+        running.stream().filter(isBlocked).toList().forEach(this::vacate);
         for (Seat seat : running) {
             seat.isGuest = false;
             change(seat, Math.max(seat.remainingNanos, unheard.applyAsLong(seat) / 2), false);
@@ -152,7 +153,7 @@ final class Schedule {
     }
 
     int waiting() {
-        return seats - running.size();
+        return waiting;
     }
 
     private void dispatch(long now) {
@@ -160,7 +161,8 @@ final class Schedule {
         // another.
         for (int swaps = 0; !turns.isEmpty(); ) {
             Seat next = next();
-            if (running.size() >= cores) {
+            // To stop a large query for a moment would leave its core idle for as long as its thread takes to wake.
+            if (running.size() >= (next.rank() == 0 ? cores + cores / 4 : cores)) {
                 boolean displaced = swaps++ <= cores && makeRoom(next);
                 if (!displaced && (next.rank() > 0 || running.size() >= smallPlaces)) {
                     return;
@@ -251,12 +253,13 @@ final class Schedule {
         Share share = part.share;
         if (!part.waiting.isEmpty()) {
             share.waiting.remove(part);
-            part.waiting.remove(seat);
+            waiting -= part.waiting.remove(seat) ? 1 : 0;
         }
         part.remainingNanos += remainingNanos - seat.remainingNanos;
         seat.remainingNanos = remainingNanos;
         if (waits) {
             part.waiting.add(seat);
+            waiting++;
         }
         if (!part.waiting.isEmpty()) {
             share.waiting.add(part);

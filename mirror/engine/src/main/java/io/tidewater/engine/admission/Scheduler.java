@@ -11,6 +11,7 @@ import java.util.concurrent.locks.LockSupport;
 final class Scheduler {
     private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
     private static final int SMALL_PER_CORE = 4;
+    private static final long BLOCKED_NANOS = 3_000_000;
 
     /** A thread that gets less of a core than one part in so many is taken to wait for a disk or a socket. */
     private static final int SLOWEST_SHARE = 16;
@@ -39,13 +40,19 @@ final class Scheduler {
     }
 
     void tick() {
-        change(() -> schedule.tick(System.nanoTime(), Scheduler::unheardNanos));
+        change(() -> schedule.tick(System.nanoTime(), Scheduler::unheardNanos, Scheduler::isBlocked));
+    }
+
+    private static boolean isBlocked(Seat seat) {
+        return System.nanoTime() - seat.heardNanos > BLOCKED_NANOS
+                && seat.thread.getState() != Thread.State.RUNNABLE
+                && !seat.isAsking;
     }
 
     /** A thread that is only short of a core must keep its place, or ever more would be let in to share the cores with it. */
     private static long unheardNanos(Seat seat) {
         long silence = System.nanoTime() - seat.heardNanos;
-        if (silence < Seat.SMALL_NANOS || seat.thread.isVirtual() || seat.thread.getState() != Thread.State.RUNNABLE) {
+        if (silence < Seat.SMALL_NANOS || seat.thread.isVirtual()) {
             return silence;
         }
         return Math.max(
@@ -54,9 +61,16 @@ final class Scheduler {
 
     void await(Seat seat, Cancellation cancellation) {
         long start = System.nanoTime();
-        while (!seat.hasPlace) {
-            cancellation.check();
-            Gate.park(start);
+        seat.isAsking = true;
+        try {
+            // It may have been taken for blocked.
+            update(seat, seat.remainingNanos);
+            while (!seat.hasPlace) {
+                cancellation.check();
+                Gate.park(start);
+            }
+        } finally {
+            seat.isAsking = false;
         }
     }
 

@@ -19,9 +19,12 @@ final class Seat {
     /** Its thread's clock when it was last heard of. That thread sets it. */
     volatile long processorNanos;
 
+    /** Whether its thread is on its way into or out of a wait for a place. That thread sets it. */
+    volatile boolean isAsking;
+
+    volatile long remainingNanos;
+    volatile long heardNanos;
     long number;
-    long remainingNanos;
-    long heardNanos;
     boolean isGuest;
 
     Seat(Tenant tenant, long arrivalNanos) {

@@ -35,7 +35,12 @@ final class Stint implements AutoCloseable {
 
     void report() {
         measure();
-        scheduler.update(seat, effort.remainingNanos());
+        long remainingNanos = effort.remainingNanos();
+        if (Seat.rankOf(remainingNanos) == seat.rank()) {
+            seat.heardNanos = reportedNanos;
+        } else {
+            scheduler.update(seat, remainingNanos);
+        }
     }
 
     /** A small query wakes several threads on its way, and the kernel would keep each behind this one for milliseconds. */

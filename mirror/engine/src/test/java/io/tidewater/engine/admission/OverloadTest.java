@@ -98,7 +98,7 @@ class OverloadTest {
 
     @Test
     void aPoolsQueueThatStandsLosesItsCostliestAndOtherUsersAreSpared() {
-        standFull(SMALL, 10);
+        standFull(SMALL, 50);
         List<Overload.Waiter> costliest = queue(3, POOL, SMALL, 1000);
         List<Overload.Waiter> others = queue(3, Tenant.of("other"), SMALL, 1000);
         assertThat(refusedOf(costliest)).isEqualTo(3);
@@ -155,6 +155,16 @@ class OverloadTest {
         assertThat(refusedOf(queue(3, POOL, SMALL, 0))).isZero();
         pass(160);
         assertThat(refusedOf(queue(3, POOL, SMALL, 0))).isEqualTo(3);
+    }
+
+    @Test
+    void aBurstOfCheapQueriesIsNotRefusedForTheCostlyOnesThatStand() {
+        standFull(POOLED, 100);
+        assertThat(refusedOf(queue(1, POOL, POOLED, 1000))).isOne();
+        pass(200);
+
+        assertThat(refusedOf(queue(2 * MOST_WAITING, POOL, POOLED, 5))).isZero();
+        assertThat(refusedOf(queue(2 * MOST_WAITING, POOL, POOLED, 0))).isZero();
     }
 
     @Test

@@ -66,7 +66,7 @@ class ScheduleTest {
         Seat analysis = add("ana/", 1000);
         assertThat(analysis.hasPlace).isFalse();
 
-        schedule.tick(now, _ -> 0);
+        schedule.tick(now, _ -> 0, _ -> false);
         assertThat(analysis.hasPlace).isTrue();
         var _ = add("pool/b", 0);
         assertThat(analysis.hasPlace).isTrue();
@@ -78,10 +78,25 @@ class ScheduleTest {
         Seat small = add("pool/a", 0);
         assertThat(small.hasPlace).isFalse();
 
-        schedule.tick(now + 10 * MILLI, _ -> 10 * MILLI);
+        schedule.tick(now + 10 * MILLI, _ -> 10 * MILLI, _ -> false);
 
         assertThat(small.hasPlace).isTrue();
         assertThat(stuck).filteredOn(seat -> seat.hasPlace).hasSizeLessThanOrEqualTo(2);
+    }
+
+    @Test
+    void aBlockedThreadLeavesItsPlaceUntilItIsHeardOfAgain() {
+        Seat blocked = add("pool/a", 100);
+        Seat other = add("pool/a", 100);
+        Seat waiting = add("pool/a", 100);
+
+        schedule.tick(now, _ -> 0, blocked::equals);
+        assertThat(List.of(blocked, waiting)).map(seat -> seat.hasPlace).containsExactly(false, true);
+        schedule.remove(other, now);
+        assertThat(blocked.hasPlace).isFalse();
+
+        schedule.update(blocked, 100 * MILLI, now);
+        assertThat(blocked.hasPlace).isTrue();
     }
 
     /** The model: a free place goes to the cheapest query of the tenant with the least work, and then to the oldest. */
@@ -134,7 +149,7 @@ class ScheduleTest {
                 left.put(present.getLast(), work + 1);
             }
             if (milli % 10 == 0) {
-                schedule.tick(now, _ -> 0);
+                schedule.tick(now, _ -> 0, _ -> false);
             }
             List<Seat> running = present.stream().filter(seat -> seat.hasPlace).toList();
             assertThat(running).hasSizeBetween(cores, 2 * cores + Math.max(1, cores / 4));

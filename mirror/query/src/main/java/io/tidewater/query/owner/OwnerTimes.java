@@ -18,7 +18,7 @@ final class OwnerTimes {
     /** An owner is stalled once so many calls are overdue. One tenant's count for little, since it may just be large. */
     private static final int MOST_OVERDUE = 32;
 
-    private static final int MOST_OF_A_TENANT = 8;
+    private static final int MOST_OF_A_TENANT = 4;
 
     private final Multiset<TenantHash> overdue = HashMultiset.create();
     private volatile int countedOverdue;
