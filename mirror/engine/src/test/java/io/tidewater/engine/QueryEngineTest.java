@@ -101,6 +101,10 @@ class QueryEngineTest {
                     () -> engine.inJava(query, () -> {
                         begun.incrementAndGet();
                         query.expectRows(1_000_000);
+                        query.allowForStreamed(Integer.MAX_VALUE);
+                        while (!end.isDone()) {
+                            query.giveWay();
+                        }
                         return end.join();
                     }),
                     Thread.ofPlatform().daemon()::start));

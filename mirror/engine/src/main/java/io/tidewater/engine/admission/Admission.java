@@ -35,8 +35,6 @@ public final class Admission implements AutoCloseable {
     /** Those that leave their place in the quick lane while they wait for the store. Each keeps a connection, and its memory. */
     private static final int MAX_FETCHING = 48;
 
-    private static final long HEAVY_NANOS = Duration.ofMillis(100).toNanos();
-
     final Scheduler scheduler = new Scheduler(CORES);
     final Overload overload = new Overload(CORES);
     final Semaphore fetching = new Semaphore(MAX_FETCHING);
@@ -121,7 +119,7 @@ public final class Admission implements AutoCloseable {
         if (!stage.isInHeavyLane()) {
             return query.onCore(() -> watched(stage, query, task));
         }
-        query.enterHeavyLane(gate(stage), stage, HEAVY_NANOS);
+        query.enterHeavyLane(gate(stage), stage);
         return watched(stage, query, task);
     }
 

@@ -4,6 +4,9 @@ import java.util.concurrent.atomic.AtomicLong;
 
 /** What a query has cost on all its threads, and a guess at what is left. */
 final class Effort {
+    /** A query with so much to do would rather wait than be refused. */
+    static final long HEAVY_NANOS = 100_000_000;
+
     private static final long NANOS_PER_ROW = 20;
 
     /** Even a query that reads nothing counts towards its tenant's work. */

@@ -172,7 +172,7 @@ final class Overload {
         this.cores = cores;
     }
 
-    /** @param isPatient whether it waits for the heavy lane, which has a queue even on an idle node */
+    /** @param isPatient whether it is heavy, and so may find a queue even on a node that copes */
     Waiter begin(Tenant tenant, Traffic traffic, Effort effort, boolean isPatient) {
         var waiter = new Waiter(tenant, traffic, effort, isPatient);
         synchronized (this) {

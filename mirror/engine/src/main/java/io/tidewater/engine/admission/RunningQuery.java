@@ -317,7 +317,7 @@ public final class RunningQuery implements Cancellation {
     }
 
     private void awaitCore(Stint stint) {
-        if (stint.seat.hasPlace) {
+        if (stint.seat.mayCompute()) {
             return;
         } else if (!Thread.currentThread().equals(ownThread)) {
             // Only its own thread stands for it, and for its connection.
@@ -325,7 +325,7 @@ public final class RunningQuery implements Cancellation {
         } else {
             waitingForCores.incrementAndGet();
             try {
-                queue(stage.isInHeavyLane(), checks -> joined().scheduler.await(stint.seat, checks));
+                queue(stage.isInHeavyLane() || effort.remainingNanos() >= Effort.HEAVY_NANOS, checks -> joined().scheduler.await(stint.seat, checks));
             } finally {
                 waitingForCores.decrementAndGet();
             }
@@ -495,10 +495,9 @@ public final class RunningQuery implements Cancellation {
         giveWay();
     }
 
-    /** @param leastNanos what it counts as having left to do */
-    void enterHeavyLane(Gate gate, Stage next, long leastNanos) {
+    void enterHeavyLane(Gate gate, Stage next) {
         stage = Stage.QUEUED;
-        effort.expect(Math.max(leastNanos, effort.remainingNanos()));
+        effort.expect(Math.max(Effort.HEAVY_NANOS, effort.remainingNanos()));
         if (next == Stage.STREAMING) {
             gate.enter(tenant, and(this::noteSlow));
         } else {

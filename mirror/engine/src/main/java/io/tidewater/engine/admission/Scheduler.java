@@ -5,9 +5,15 @@ import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
 
-/** Stops and wakes threads as a {@link Schedule} says. */
+/**
+ * Stops and wakes threads as a {@link Schedule} says. No thread waits for a lock, whose holder may have lost its core: each leaves its
+ * change in a queue, and whoever finds nobody at work there makes them all.
+ */
 final class Scheduler {
     private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
     private static final int SMALL_PER_CORE = 4;
@@ -17,7 +23,10 @@ final class Scheduler {
     private static final int SLOWEST_SHARE = 16;
 
     private final List<Seat> placed = new ArrayList<>();
+    private final Queue<Runnable> changes = new ConcurrentLinkedQueue<>();
+    private final AtomicBoolean isChanging = new AtomicBoolean();
     private final Schedule schedule;
+    private volatile int waiting;
 
     Scheduler(int cores) {
         schedule = new Schedule(cores, SMALL_PER_CORE * cores, seat -> {
@@ -28,7 +37,11 @@ final class Scheduler {
     }
 
     void add(Seat seat, long remainingNanos) {
-        change(() -> schedule.add(seat, remainingNanos, System.nanoTime()));
+        seat.isArriving = remainingNanos < Seat.SMALL_NANOS;
+        change(() -> {
+            schedule.add(seat, remainingNanos, System.nanoTime());
+            seat.isArriving = false;
+        });
     }
 
     void update(Seat seat, long remainingNanos) {
@@ -64,7 +77,7 @@ final class Scheduler {
         seat.isAsking = true;
         try {
             // It may have been taken for blocked.
-            update(seat, seat.remainingNanos);
+            change(() -> schedule.update(seat, seat.remainingNanos, System.nanoTime()));
             while (!seat.hasPlace) {
                 cancellation.check();
                 Gate.park(start);
@@ -74,18 +87,26 @@ final class Scheduler {
         }
     }
 
-    synchronized int waiting() {
-        return schedule.waiting();
+    int waiting() {
+        return waiting;
     }
 
     private void change(Runnable step) {
-        List<Seat> woken;
-        synchronized (this) {
-            step.run();
-            woken = List.copyOf(placed);
-            placed.clear();
+        changes.add(step);
+        while (!changes.isEmpty() && isChanging.compareAndSet(false, true)) {
+            List<Seat> woken;
+            try {
+                for (Runnable next; (next = changes.poll()) != null; ) {
+                    next.run();
+                }
+                waiting = schedule.waiting();
+                woken = List.copyOf(placed);
+                placed.clear();
+            } finally {
+                isChanging.set(false);
+            }
+            // A thread that is woken may take this one's core, and all changes would then wait.
+            woken.forEach(seat -> LockSupport.unpark(seat.thread));
         }
-        // A thread that is woken may take this one's core, and all others would then wait for the lock.
-        woken.forEach(seat -> LockSupport.unpark(seat.thread));
     }
 }

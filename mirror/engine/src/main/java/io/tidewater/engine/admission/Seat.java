@@ -2,7 +2,7 @@ package io.tidewater.engine.admission;
 
 import io.tidewater.engine.Tenant;
 
-/** One thread's claim to a core. Its {@link Schedule} changes it, under the scheduler's lock. */
+/** One thread's claim to a core. Its {@link Schedule} changes it, on one thread at a time. */
 final class Seat {
     /** With less work left, a query is small. */
     static final long SMALL_NANOS = 1_000_000;
@@ -22,6 +22,9 @@ final class Seat {
     /** Whether its thread is on its way into or out of a wait for a place. That thread sets it. */
     volatile boolean isAsking;
 
+    /** A small query begins before its arrival has been dealt with. */
+    volatile boolean isArriving;
+
     volatile long remainingNanos;
     volatile long heardNanos;
     long number;
@@ -35,6 +38,10 @@ final class Seat {
     /** Zero for small work, and one more for each doubling. Within a rank the oldest goes first, so few are half done at once. */
     static int rankOf(long nanos) {
         return Long.SIZE - Long.numberOfLeadingZeros(nanos / SMALL_NANOS);
+    }
+
+    boolean mayCompute() {
+        return isArriving || hasPlace;
     }
 
     int rank() {
