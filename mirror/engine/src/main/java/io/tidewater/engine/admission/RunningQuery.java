@@ -325,7 +325,9 @@ public final class RunningQuery implements Cancellation {
         } else {
             waitingForCores.incrementAndGet();
             try {
-                queue(stage.isInHeavyLane() || effort.remainingNanos() >= Effort.HEAVY_NANOS, checks -> joined().scheduler.await(stint.seat, checks));
+                queue(
+                        stage.isInHeavyLane() || effort.remainingNanos() >= Effort.HEAVY_NANOS,
+                        checks -> joined().scheduler.await(stint.seat, checks));
             } finally {
                 waitingForCores.decrementAndGet();
             }
