@@ -75,3 +75,14 @@ The panels' upkeep alone is about 0.4 cores on each node there, and no run came 
 
 DDL on any table still ends every shape, and those with a window are scanned anew. The processor time of the threads that look up old rows is not charged to their shape.
 That queries which never recur are at most 5% slower was not measured: their first run only sets a flag.
+
+## Fewer shapes, once scans were spread
+
+The sections above describe more than is left. With [spreading](spreading.md), a scan of an analyst's window takes tens to hundreds of milliseconds, and a shape for a statement that runs every few seconds cost more in upkeep than it saved.
+
+- A statement gets a shape only if it runs at least once in 2 s on a node. One that names a tenant must also be a twentieth of the node's queries.
+- A query waits for a shape no longer than its mean scan takes, unless that scan would take all cores or more than 64 wait. Before, a shape could take a query of 3 ms to 104.
+- The executor computes a shape's expressions and keys. The shapes' own evaluator, spans, edges and roll-ups are gone, with shapes for `count(DISTINCT)`. A row that fails ends the shape.
+
+That removed about 1,000 of 6,570 lines, far fewer than was hoped. Cells are still plain longs and not `Totals`, and each shape still finds replaced rows by itself: with few shapes left we expected little from sharing that, and did not measure it.
+The five panels and H4 were not timed again with this change.

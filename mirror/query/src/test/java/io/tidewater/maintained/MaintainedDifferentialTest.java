@@ -31,6 +31,10 @@ import org.junit.jupiter.params.provider.MethodSource;
 class MaintainedDifferentialTest {
     private static final int PANELS = 12;
     private static final String FAILING_ROW = "a row that it cannot compute or add up";
+
+    /** Only a panel that has this may meet a failing row. */
+    private static final String DIVISION = "100 / ";
+
     private static final int ROUNDS = Integer.getInteger("rounds", 40);
 
     private static TestPostgres postgres;
@@ -96,7 +100,8 @@ class MaintainedDifferentialTest {
             assertThat(node.shapes.reports())
                     .filteredOn(report -> report.reason().startsWith("it was dropped"))
                     .allMatch(report -> report.reason().endsWith("a schema changed")
-                            || report.reason().endsWith(FAILING_ROW));
+                            || (report.reason().endsWith(FAILING_ROW)
+                                    && report.sql().contains(DIVISION)));
             System.out.printf(
                     "seed %d: %d of %d runs were maintained%n",
                     seed,
@@ -108,9 +113,8 @@ class MaintainedDifferentialTest {
         }
     }
 
-    /** Only a panel that divides may.  */
     private static boolean meetsFailingRow(ShapedNode node, RandomPanel panel) {
-        return panel.sql.contains("100 / ")
+        return panel.sql.contains(DIVISION)
                 && node.shapes.reports().stream()
                         .anyMatch(report -> report.reason().endsWith(FAILING_ROW));
     }
