@@ -68,6 +68,15 @@ A filter of each page's labels would spare a small tenant most of its pages in n
 ## Other schemas
 
 `shops` and `helpdesk` ran at 600 queries a second, on a busy machine, with every checked answer right. A table whose key starts with the tenant is scanned, and its statements took 1.4 to 2.1 ms, as those on indexes did (1.6 to 3.0).
-`tenant = 5 OR is_public` was not measured, and neither portal was compared with slices.
+Neither was compared with slices. These were, in one run each on a busy machine, with tables of a million rows and 100 for each tenant. They are ms of work for a small grouping.
+
+| | 0.5.1 | now |
+|---|---|---|
+| `tenant = 5` | 0.23 | 0.24 |
+| The same where the tenant leads the key | 0.29 | 0.30 |
+| The same in a table of 4,000 rows | 0.20 | 0.19 |
+| `tenant = 5 OR is_public`, with 200 public rows spread over all 61 row groups | 0.33 | **1.73** |
+
+The last visits each row group that has a public row, in every query. Finding those rows once for each batch would mend it, and was not built.
 
 Strings without a dictionary were 13% of the samples of a mix of mid-sized tenants' queries, mostly in spelling tracking codes letter by letter. Eight are now spelled for each load.
