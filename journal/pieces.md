@@ -56,7 +56,8 @@ Now the piece goes whose uses are furthest apart, for its bytes. In the unit tes
 | Resident, at 1 billion rows before and at 20 billion now | 23 | 15.5, with 4.5 of pieces |
 
 **Pauses did not reach 10 ms.** At full size, with that goal for G1, they took 2.5 to 3.4% of the time, where 0.5.1's took 5 to 8%. The longest of each step were 70 to 160 ms, on hosts that stole 7 to 18% of the cores.
-No log of the collector was taken, so we do not know what survives them. A larger least eden, and a collector without pauses, were not tried.
+Under one load, two nodes with an eden of at least a fifth of the heap and one copying of survivors paused for 2.1 and 2.6 s in all, and the others for 4.0 to 5.2 s. Their p99 was 28 and 34 ms, against 16 to 28.
+Heaps of 4 GB and more now have those settings. A collector without pauses was not tried.
 
 ## Reading less
 
