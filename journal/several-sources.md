@@ -37,10 +37,13 @@ The store elects the leader: it writes an entry each second even if every source
 The source's own readers get its tables back under their first names, so copies and audits are unchanged.
 
 SQL is rewritten by tokens. A qualifier is a schema unless the same word also stands alone in the text, as an alias or a table's name must. Where it is both, as in `sales.sales`, its neighbours decide.
-A wrong guess must not read another source's table, so a further source's function may name only its own schemas.
+A wrong guess must not read another source's table, so a further source's function may name only its own schemas. The companion checks that too: it once ran what the translator had refused.
+
+A function's path is worked out at each call. At first, capture wrote the database's default into every function and dropped `$user`. That gave wrong answers in a role's own schema, and beneath a function with a path of its own.
+The first source's functions pass over further schemas, and so does a session's `$user`. Otherwise a role named `billing` read that source's `accounts`, and a policy's function let `billing.members` open the first source's rows.
 
 Roles are not merged by name. A superuser or a member of a group in one database is neither in the other. Each role belongs to one source, and a session's role carries the set of sources where its namesake decides.
-The owner of a view or function has no such set. That stops a `SECURITY DEFINER` function of the first source, which follows its caller's search path, from reading another source's table of the same name.
+The owner of a view or function has no such set.
 
 ## What was checked
 
@@ -64,7 +67,9 @@ Each had pgbench at 60 transactions a second. A reader compared each source's fo
 
 The trial also showed a wrong answer. A further source's `citext` compared as text, because the extension's schema had been renamed off the session's path. It now counts as on the path if its name at the source is.
 
-Not tried: a restored bucket, a failover to a standby, and the rate that one capture node can follow over several sources.
+A later trial failed a further source over to a standby that lacked a commit and the slot. It alone was copied again.
+
+Not tried: a restored bucket, and the rate that one capture node can follow over several sources.
 
 ## Not built
 

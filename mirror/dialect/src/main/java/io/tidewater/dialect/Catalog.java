@@ -105,6 +105,9 @@ public interface Catalog {
         return Optional.of("public");
     }
 
+    /** Throws if this is the catalog of a function, and the object belongs to another source. */
+    default void requireOfSameSource(String schema, String name) {}
+
     /** The search path. */
     default List<String> searchedSchemas() {
         return List.of("public");

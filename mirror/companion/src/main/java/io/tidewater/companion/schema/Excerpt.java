@@ -385,6 +385,8 @@ public final class Excerpt {
         for (ObjectName name : found) {
             if (relations.isOwnView(name)) {
                 throw new Declined("a function of the source names the mirror's own view " + name.sql());
+            } else if (!name.schema().equals("pg_catalog")) {
+                under.requireOfSameSource(name.schema(), name.name());
             }
         }
         return found;

@@ -127,10 +127,22 @@ final class FunctionDeclarations {
     void readBodies(ObjectName name, Catalog caller) {
         for (SourceFunction function : callable.getOrDefault(name, List.of())) {
             Catalog within = caller.sourceFunctions().orElseThrow().within(function, Actor.SESSION);
+            if (ownPath(function).stream()
+                    .anyMatch(declared -> !declared.searchedSchemas().equals(within.searchedSchemas()))) {
+                throw new Declined("the function %s would have more than one search path".formatted(name.name()));
+            }
             if (bodiesRead.add(List.of(function.oid(), within.searchedSchemas()))) {
                 namedByBodies.addAll(excerpt.readBody(textOf(function).text(), within));
             }
         }
+    }
+
+    /** Its catalog, unless it goes by its caller's search path. With several sources, that of the session may not be meant for it. */
+    private Optional<Catalog> ownPath(SourceFunction function) {
+        return Optional.of(excerpt.source.functions().within(function, Actor.SESSION))
+                .filter(within -> function.sql().orElseThrow().settings().containsKey("search_path")
+                        || !within.searchedSchemas()
+                                .equals(excerpt.source.catalog().searchedSchemas()));
     }
 
     private String declare(ObjectName name, SourceFunction function, Set<ObjectName> needs) {
@@ -254,10 +266,9 @@ final class FunctionDeclarations {
             case "s" -> "STABLE";
             default -> "VOLATILE";
         };
-        String path = options.settings().containsKey("search_path")
-                ? "SET mirror.own_path = on SET search_path = "
-                        + Excerpt.searchPath(excerpt.source.functions().within(function, Actor.SESSION))
-                : "";
+        String path = ownPath(function)
+                .map(within -> "SET mirror.own_path = on SET search_path = " + Excerpt.searchPath(within))
+                .orElse("");
         return "CREATE FUNCTION %s LANGUAGE %s %s %s %s %s;"
                 .formatted(
                         heading(name, declared, Lists.transform(defaults, SqlText::forCompanion)),

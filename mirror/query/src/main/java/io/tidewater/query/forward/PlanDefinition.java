@@ -24,7 +24,6 @@ import io.tidewater.table.access.Rights;
 import io.tidewater.table.access.RoleRights;
 import io.tidewater.table.access.Selection;
 import io.tidewater.table.access.SourceAccess;
-import io.tidewater.table.schema.SourceRole;
 import io.tidewater.table.schema.SourceZones;
 import java.util.List;
 import java.util.Map;
@@ -107,7 +106,7 @@ record PlanDefinition(
                 new Grants(owner, asSource, Selection.ALL, Selection.ALL, unrestricted),
                 record,
                 role.map(oid -> record.role(oid).orElseThrow().reaching(reach)));
-        var path = new SearchPath(searchPath, new SourceRole(actsAs, closedSchemas));
+        var path = new SearchPath(searchPath, record.searcher(actsAs, closedSchemas));
         Translator.Request blank = translations.context(
                 new Conventions(times.parsed(), literals.parsed(), unfollowed, dumps),
                 namespace.catalog(database, path, rights, appliesPolicies));

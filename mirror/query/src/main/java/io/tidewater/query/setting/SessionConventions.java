@@ -156,6 +156,6 @@ public final class SessionConventions {
         Optional<RoleRights> acting = rights.grants().owner()
                 ? rights.access().role(role).map(RoleRights::startsAs).map(it -> it.heldBy(Optional.empty()))
                 : rights.role();
-        return acting.map(RoleRights::searcher).orElseGet(() -> new SourceRole(role, Set.of()));
+        return acting.map(RoleRights::searcher).orElseGet(() -> rights.access().searcher(role, Set.of()));
     }
 }

@@ -7,6 +7,7 @@ import io.tidewater.dialect.FunctionCatalog;
 import io.tidewater.dialect.Relation;
 import io.tidewater.dialect.ResultColumn;
 import io.tidewater.dialect.type.SqlType;
+import io.tidewater.pgsql.lexer.NameRules;
 import io.tidewater.pgsql.settings.Convention;
 import io.tidewater.pgsql.settings.SettingValues;
 import io.tidewater.pgsql.type.UserType;
@@ -20,6 +21,7 @@ import io.tidewater.table.schema.SourceRole;
 import io.tidewater.table.schema.SourceServer;
 import io.tidewater.table.schema.SourceView;
 import io.tidewater.table.schema.TableSchema;
+import io.tidewater.table.source.SourceAttributes;
 import io.tidewater.table.source.SourceScope;
 import java.util.HashMap;
 import java.util.List;
@@ -33,6 +35,7 @@ import java.util.stream.Stream;
 final class MirroredFunctions {
     private final Attributes database;
     private final MirroredViews views;
+    private final SchemaOwners schemaOwners;
     private final Definitions own;
     private final Supplier<Map<QualifiedName, SqlType>> enums;
 
@@ -45,7 +48,8 @@ final class MirroredFunctions {
      */
     record Place(SearchPath path, boolean appliesPolicies, boolean decidesAccess, int confinedTo) {}
 
-    MirroredFunctions(List<TableSchema> tables, Attributes database, MirroredViews views) {
+    MirroredFunctions(List<TableSchema> tables, Attributes database, MirroredViews views, SchemaOwners schemaOwners) {
+        this.schemaOwners = schemaOwners;
         this.database = database;
         this.views = views;
         own = new Definitions(database);
@@ -141,23 +145,53 @@ final class MirroredFunctions {
 
             @Override
             public Catalog within(SourceFunction function, Actor caller) {
+                schemaOwners.requireOneOwner(function.namespace());
                 SourceRole role = caller instanceof Actor.Role owner && access.exists()
                         ? access.role(owner.oid())
                                 .map(RoleRights::searcher)
                                 .orElseThrow(() -> Denials.unknown("the owner of a function"))
                         : path.role();
                 Map<String, String> settings = function.sql().orElseThrow().settings();
-                String ownPath = settings.get("search_path");
                 String rowSecurity = settings.get("row_security");
                 return at.apply(new Place(
-                        ownPath == null
-                                ? new SearchPath(path.named(), role)
-                                : SearchPath.parse(ownPath, role, SourceIdentifiers.rulesOf(SourceServer.of(database))),
+                        pathWithin(function, place, role, access),
                         rowSecurity == null ? place.appliesPolicies() : SettingValues.parseBoolean(rowSecurity),
                         place.decidesAccess() || lendsRights(function),
                         SourceScope.ofOid(function.oid())));
             }
         };
+    }
+
+    /** A function finds only its own source's schemas. A session's path is the first source's, so a further one has its database's. */
+    private SearchPath pathWithin(SourceFunction function, Place caller, SourceRole role, SourceAccess access) {
+        int source = SourceScope.ofOid(function.oid());
+        NameRules rules = SourceIdentifiers.rulesOf(SourceServer.of(database));
+        Optional<List<String>> ownPath = Optional.ofNullable(
+                        function.sql().orElseThrow().settings().get("search_path"))
+                .map(path -> SettingValues.parseNames(path, rules));
+        List<String> inherited = caller.path().named();
+        if (source == 0) {
+            return new SearchPath(
+                    ownPath.orElse(inherited).stream()
+                            .filter(schema -> !access.isOnlyFurther(schema))
+                            .toList(),
+                    role);
+        }
+        SourceScope scope = SourceAttributes.further(database).stream()
+                .filter(it -> it.number() == source)
+                .findAny()
+                .orElseThrow(() -> FunctionCatalog.outdated(function));
+        return new SearchPath(
+                ownPath.orElseGet(() -> caller.confinedTo() == source ? inherited : defaultPath(scope, rules)),
+                new SourceRole(role.actsAs(), scope.schema(role.actsAs()), role.closedSchemas()));
+    }
+
+    private List<String> defaultPath(SourceScope source, NameRules rules) {
+        return SourceAttributes.factsOf(database, source.number())
+                .get(SourceAttributes.PATH)
+                .filter(path -> !path.equals(Convention.UNKNOWN))
+                .map(path -> source.searchPath(SettingValues.parseNames(path, rules)))
+                .orElseGet(() -> List.of(SearchPath.USER, source.name()));
     }
 
     /** A column's labels come first, since they may be newer than a function's. */

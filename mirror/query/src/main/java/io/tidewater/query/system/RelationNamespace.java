@@ -226,6 +226,11 @@ public final class RelationNamespace {
         }
 
         @Override
+        public void requireOfSameSource(String schema, String name) {
+            namespace.schemaOwners.require(schema, name, confinedTo);
+        }
+
+        @Override
         public List<String> searchedSchemas() {
             return path.schemas();
         }
@@ -279,6 +284,7 @@ public final class RelationNamespace {
 
         @Override
         public Optional<SourceDomain> domain(String schema, String name) {
+            namespace.schemaOwners.requireOneOwner(schema);
             return decidesAccess && rights.access().exists()
                     ? rights.access().definitions().domain(schema, name)
                     : SourceDomain.find(namespace.database, schema, name);
@@ -407,14 +413,14 @@ public final class RelationNamespace {
         this.tables = tables;
         this.database = database;
         views = new MirroredViews(tables, database);
-        functions = new MirroredFunctions(tables, database, views);
+        schemaOwners = new SchemaOwners(tables, views.all(), database);
+        functions = new MirroredFunctions(tables, database, views, schemaOwners);
         typeRows = Suppliers.memoize(() ->
                 new TypeRows(database, tables, List.copyOf(views.all()), new Domains(database, tables, views.all())));
         types = Suppliers.memoize(() -> typeRows.get().names());
         partitions = Suppliers.memoize(() -> MirroredPartition.byName(tables, database));
         sourceNames = SourceNames.of(database);
         awaited = AwaitedNames.of(database);
-        schemaOwners = new SchemaOwners(tables, views.all(), database);
         routines = SourceRoutine.byName(database);
         server = SourceServer.of(database);
         collations = CollationAttributes.of(database);

@@ -2,8 +2,11 @@ package io.tidewater.query.system;
 
 import io.tidewater.pgsql.PgException;
 import io.tidewater.pgsql.SqlState;
+import io.tidewater.table.access.Definitions;
+import io.tidewater.table.access.SourceAccess;
 import io.tidewater.table.schema.Attributes;
 import io.tidewater.table.schema.Description;
+import io.tidewater.table.schema.SourceFunction;
 import io.tidewater.table.schema.SourceView;
 import io.tidewater.table.schema.TableSchema;
 import io.tidewater.table.source.SourceAttributes;
@@ -30,13 +33,21 @@ final class SchemaOwners {
                 .toList();
         ofFirst = further.isEmpty()
                 ? Set.of()
-                : Stream.concat(
+                : Stream.of(
                                 tables.stream()
                                         .filter(table -> SourceScope.FIRST.hasId(table.id()))
                                         .map(TableSchema::namespace),
                                 views.stream()
                                         .filter(view -> SourceScope.FIRST.hasId(view.id()))
-                                        .map(view -> view.heading().namespace()))
+                                        .map(view -> view.heading().namespace()),
+                                SourceAccess.of(database).schemas().entrySet().stream()
+                                        .filter(schema -> SourceScope.ofOid(schema.getKey()) == 0)
+                                        .map(schema -> schema.getValue().name()),
+                                new Definitions(database)
+                                        .functions().stream()
+                                                .filter(function -> SourceScope.ofOid(function.oid()) == 0)
+                                                .map(SourceFunction::namespace))
+                        .flatMap(schemas -> schemas)
                         .collect(Collectors.toUnmodifiableSet());
     }
 
@@ -62,6 +73,16 @@ final class SchemaOwners {
                 .findAny();
     }
 
+    void requireOneOwner(String schema) {
+        ownerOf(schema).filter(_ -> ofFirst.contains(schema)).ifPresent(owner -> {
+            throw new PgException(
+                            SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                            "the first source has a schema \"%s\", and the mirror keeps that name for %s"
+                                    .formatted(schema, owner))
+                    .withHint("Rename the schema, or remove the source and add it under another name.");
+        });
+    }
+
     /**
      * Throws if a relation's schema could be that of two sources, or is not that of the function which names it.
      *
@@ -69,13 +90,8 @@ final class SchemaOwners {
      */
     void require(String schema, String relation, int confinedTo) {
         Optional<SourceScope> owner = ownerOf(schema);
-        if (owner.isPresent() && ofFirst.contains(schema)) {
-            throw new PgException(
-                            SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
-                            "the first source has a schema \"%s\", and the mirror keeps that name for %s"
-                                    .formatted(schema, owner.get()))
-                    .withHint("Rename the schema, or remove the source and add it under another name.");
-        } else if (owner.filter(undescribed::contains).isPresent()) {
+        requireOneOwner(schema);
+        if (owner.filter(undescribed::contains).isPresent()) {
             throw new PgException(
                             SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
                             "%s is still being described".formatted(owner.get()))

@@ -64,7 +64,7 @@ public record SearchPath(List<String> named, SourceRole role, Set<String> tempor
 
     public List<String> schemas() {
         return named.stream()
-                .map(name -> name.equals(USER) ? role.actsAs() : name)
+                .map(name -> name.equals(USER) ? role.ownSchema() : name)
                 .distinct()
                 .filter(name -> !role.closedSchemas().contains(name))
                 .toList();
@@ -73,7 +73,7 @@ public record SearchPath(List<String> named, SourceRole role, Set<String> tempor
     /** Those that the source passes over. A grant on the mirror may open their tables, so they come after all others. */
     Stream<String> closed() {
         return named.stream()
-                .map(name -> name.equals(USER) ? role.actsAs() : name)
+                .map(name -> name.equals(USER) ? role.ownSchema() : name)
                 .filter(role.closedSchemas()::contains);
     }
 

@@ -132,7 +132,7 @@ public final class RoleRights {
 
     /** What a search path means to it. */
     public SourceRole searcher() {
-        return new SourceRole(role.name(), closedSchemas());
+        return access.searcher(role.name(), closedSchemas());
     }
 
     /** The role that its sessions start as: itself, unless the setting {@code role} names one that it may take. */

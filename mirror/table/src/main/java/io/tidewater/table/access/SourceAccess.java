@@ -10,6 +10,7 @@ import com.google.common.collect.Maps;
 import com.google.common.hash.Hashing;
 import io.tidewater.base.Json;
 import io.tidewater.table.schema.Attributes;
+import io.tidewater.table.schema.SourceRole;
 import io.tidewater.table.source.SourceScope;
 import java.util.Collection;
 import java.util.HashMap;
@@ -193,6 +194,18 @@ public final class SourceAccess {
         return listed.values().entrySet().stream()
                 .map(entry -> new SourceScope(Integer.parseInt(entry.getKey()), entry.getValue()))
                 .toList();
+    }
+
+    /** Whether this name is kept for a further source, and means no schema at the first. */
+    public boolean isOnlyFurther(String schema) {
+        return furtherSources.stream().anyMatch(it -> it.schemaAtSource(schema).isPresent())
+                && schemas().entrySet().stream()
+                        .noneMatch(it -> it.getValue().name().equals(schema) && SourceScope.ofOid(it.getKey()) == 0);
+    }
+
+    /** To a role that is named as a further source is, {@code $user} does not mean that source's schema. */
+    public SourceRole searcher(String role, Set<String> closedSchemas) {
+        return new SourceRole(role, isOnlyFurther(role) ? "" : role, closedSchemas);
     }
 
     /** What it says of a snapshot with these attributes. Of one from before the source was restored, it knows objects only by their names. */

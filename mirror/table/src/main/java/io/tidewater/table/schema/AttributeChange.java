@@ -56,6 +56,7 @@ public record AttributeChange(Attributes set, Optional<List<String>> removed) {
                 .flatMap(name -> SourceAttributes.meantBy(name, before))
                 .forEach(now::remove);
         now.putAll(set.values());
+        now.putAll(SourceAttributes.ofOthersAmong(this, before));
         return Attributes.of(now);
     }
 

@@ -10,10 +10,11 @@ import java.util.Set;
 /**
  * What a search path means to one role of the source.
  *
- * @param actsAs what {@code $user} stands for
+ * @param actsAs its name
+ * @param ownSchema what {@code $user} stands for
  * @param closedSchemas those that its search path passes over, for lack of {@code USAGE}
  */
-public record SourceRole(String actsAs, Set<String> closedSchemas) {
+public record SourceRole(String actsAs, String ownSchema, Set<String> closedSchemas) {
     /** Only formats up to 3 have it, in place of the record of access. */
     public static final String TOPIC = "roles";
 
@@ -21,6 +22,10 @@ public record SourceRole(String actsAs, Set<String> closedSchemas) {
     public static final String EVERYONE = "";
 
     record Stored(String actsAs, Set<String> schemas) {}
+
+    public SourceRole(String actsAs, Set<String> closedSchemas) {
+        this(actsAs, actsAs, closedSchemas);
+    }
 
     /** From {@link #TOPIC}. A name that the source lacks stands for itself, and passes over nothing. */
     public static SourceRole stored(Attributes database, String name) {

@@ -19,12 +19,8 @@ import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
-/**
- * Gives a further source's views, functions, policies and types the mirror's names and oids.
- *
- * @param defaultPath the source's search path, by which the body of a function that sets none is read
- */
-record DefinitionRenaming(SourceScope source, SqlNames names, String defaultPath) {
+/** Gives a further source's views, functions, policies and types the mirror's names and oids. */
+record DefinitionRenaming(SourceScope source, SqlNames names) {
     private static final String SEARCH_PATH = "search_path";
 
     SourceView view(SourceView view) {
@@ -81,7 +77,6 @@ record DefinitionRenaming(SourceScope source, SqlNames names, String defaultPath
     }
 
     SourceFunction function(SourceFunction function) {
-        boolean isQuoted = function.body().stream().allMatch(SourceFunction.Body::quoted);
         return new SourceFunction(
                 source.oid(function.oid()),
                 function.stamp(),
@@ -90,7 +85,7 @@ record DefinitionRenaming(SourceScope source, SqlNames names, String defaultPath
                 signature(function.signature()),
                 function.builtIns(),
                 function.obstacle(),
-                function.sql().map(sql -> sql(sql, isQuoted)),
+                function.sql().map(this::sql),
                 function.body().map(body -> body(body, function)),
                 function.declaration()
                         .map(it -> new SourceFunction.Declaration(
@@ -114,12 +109,8 @@ record DefinitionRenaming(SourceScope source, SqlNames names, String defaultPath
                 each(body.defaults(), names::inType));
     }
 
-    /** A session's path has the first source's schemas, so no quoted body may go by that. */
-    private SourceFunction.Sql sql(SourceFunction.Sql sql, boolean isQuoted) {
+    private SourceFunction.Sql sql(SourceFunction.Sql sql) {
         Map<String, String> settings = new TreeMap<>(sql.settings());
-        if (isQuoted) {
-            settings.putIfAbsent(SEARCH_PATH, defaultPath);
-        }
         settings.computeIfPresent(SEARCH_PATH, (_, path) -> path(path));
         return new SourceFunction.Sql(
                 type(sql.result()),
@@ -132,9 +123,7 @@ record DefinitionRenaming(SourceScope source, SqlNames names, String defaultPath
     }
 
     private String path(String setting) {
-        String renamed = SettingValues.parseNames(setting, NameRules.UTF8).stream()
-                .filter(schema -> !schema.isEmpty() && !schema.equals("$user"))
-                .map(schema -> schema.equals("pg_temp") ? schema : source.schema(schema))
+        String renamed = source.searchPath(SettingValues.parseNames(setting, NameRules.UTF8)).stream()
                 .map(Quoting::identifierIfNeeded)
                 .collect(Collectors.joining(", "));
         return renamed.isEmpty() ? "\"\"" : renamed;

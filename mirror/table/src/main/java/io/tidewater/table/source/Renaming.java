@@ -38,29 +38,22 @@ import java.util.stream.Stream;
  * and any other stays out. One thread calls it, from one resume of the source to the next.
  */
 public final class Renaming {
-    private static final String USUAL_PATH = "public";
-
     private final SourceScope source;
     private final SqlNames names;
     private Attributes own = Attributes.NONE;
-    private DefinitionRenaming definitions;
+    private final DefinitionRenaming definitions;
 
     public Renaming(SourceScope source) {
         this.source = source;
         names = new SqlNames(source);
-        definitions = new DefinitionRenaming(source, names, USUAL_PATH);
+        definitions = new DefinitionRenaming(source, names);
     }
 
     /** The first change that is not an announcement must replace all attributes. */
     public AttributeChange inMirror(AttributeChange change) {
         Attributes before = own;
         own = change.applyTo(own);
-        String path = change.removed().isEmpty()
-                        || !own.topic(SessionDefaults.TOPIC).equals(before.topic(SessionDefaults.TOPIC))
-                ? defaultPath()
-                : definitions.defaultPath();
-        if (change.removed().isEmpty() || !path.equals(definitions.defaultPath())) {
-            definitions = new DefinitionRenaming(source, names, path);
+        if (change.removed().isEmpty()) {
             Map<String, String> all = renamed(own.values());
             put(all, SourceAccess.TOPIC + "." + SourceAccess.SOURCES + "." + source.number(), source.name());
             return SourceAttributes.replacingAllOf(source.number(), Attributes.of(all));
@@ -70,15 +63,6 @@ public final class Renaming {
         return new AttributeChange(
                 Attributes.of(renamed(change.set().values())),
                 Optional.of(List.copyOf(renamed(gone).keySet())));
-    }
-
-    private String defaultPath() {
-        return SessionDefaults.of(own)
-                .flatMap(defaults -> Stream.of(defaults.database(), defaults.server())
-                        .flatMap(settings -> Stream.ofNullable(settings.get("search_path")))
-                        .findFirst())
-                .filter(path -> !path.equals(Convention.UNKNOWN))
-                .orElse(USUAL_PATH);
     }
 
     private Map<String, String> renamed(Map<String, String> attributes) {
@@ -130,6 +114,12 @@ public final class Renaming {
             case LostLog.TOPIC -> named(topic, LostLog.FURTHER + "." + source.number() + "." + key, value);
             case "collations", "superseded", Description.TOPIC, SkippedPositions.TOPIC ->
                 Optional.of(Map.entry(SourceAttributes.fact(source.number(), name), value));
+            case SessionDefaults.TOPIC ->
+                SessionDefaults.of(Attributes.of(Map.of(name, value)))
+                        .flatMap(defaults -> Stream.of(defaults.database(), defaults.server())
+                                .flatMap(settings -> Stream.ofNullable(settings.get(Convention.SEARCH_PATH.setting())))
+                                .findFirst())
+                        .map(path -> Map.entry(SourceAttributes.fact(source.number(), SourceAttributes.PATH), path));
             default -> Optional.empty();
         };
     }

@@ -8,9 +8,11 @@ import io.tidewater.table.schema.Attributes;
 import io.tidewater.table.schema.SkippedPositions;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /**
@@ -20,6 +22,9 @@ import java.util.stream.Stream;
 public final class SourceAttributes {
     /** Capture writes it, whatever the source. */
     private static final String TOPIC = "sources";
+
+    /** Among a further source's facts, its database's search path. */
+    public static final String PATH = "search_path";
 
     private static final String NUMBERED_AFTER = TOPIC + ".numbered_after";
     private static final String SKIPS = TOPIC + ".skip";
@@ -95,13 +100,29 @@ public final class SourceAttributes {
         return others;
     }
 
+    /** The further sources' attributes that a change of the first would hit, because it has a schema under one of their names. */
+    public static Map<String, String> ofOthersAmong(AttributeChange change, Attributes database) {
+        Map<String, String> hit = new HashMap<>();
+        for (SourceScope source : further(database)) {
+            Set<String> named = new HashSet<>(change.set().values().keySet());
+            change.removed().ifPresent(named::addAll);
+            for (String name : named) {
+                String twin = twin(source.number(), name);
+                if (!named.contains(twin) && database.get(twin).isPresent()) {
+                    database.get(name).ifPresent(value -> hit.put(name, value));
+                }
+            }
+        }
+        return hit;
+    }
+
     /** These attributes, and those of a database that are not the first source's. */
     public static Attributes withOthers(Attributes first, Attributes database) {
         Map<String, String> all = ofOthers(database);
         if (all.isEmpty()) {
             return first;
         }
-        all.putAll(first.values());
+        first.values().forEach(all::putIfAbsent);
         return Attributes.of(all);
     }
 

@@ -1,5 +1,6 @@
 package io.tidewater.table.source;
 
+import java.util.List;
 import java.util.Optional;
 
 /**
@@ -28,6 +29,14 @@ public record SourceScope(int number, String name) {
             return atSource;
         }
         return atSource.equals(PUBLIC) ? name : name + "_" + atSource;
+    }
+
+    /** The same for the entries of a search path. */
+    public List<String> searchPath(List<String> atSource) {
+        return atSource.stream()
+                .filter(entry -> !entry.isEmpty())
+                .map(entry -> entry.equals("$user") || entry.equals("pg_temp") ? entry : schema(entry))
+                .toList();
     }
 
     /** The source's name for one of the mirror's schemas, if that can be one of its own. */

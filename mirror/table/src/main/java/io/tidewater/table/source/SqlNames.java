@@ -24,6 +24,9 @@ record SqlNames(SourceScope source) {
     /** Within their parentheses, {@code FROM} is followed by a value. */
     private static final Set<String> TAKING_FROM = Set.of("extract", "substring", "trim", "overlay");
 
+    /** Each begins another list. */
+    private static final Set<String> AFTER_FROM = Set.of("select", "by", "into", "limit", "for", "returning", "loop");
+
     /** A text in which every qualifier is a schema, such as the name of a type. */
     String inType(String name) {
         return name.contains(".") ? renamed(name, Lexer.tokenize(name), _ -> true, Quoting::identifierIfNeeded) : name;
@@ -105,14 +108,36 @@ record SqlNames(SourceScope source) {
     }
 
     private static boolean beginsRelation(List<Token> tokens, int i) {
-        if (i < 2 || !tokens.get(i - 1).isKeyword("from")) {
-            return i > 0 && tokens.get(i - 1).isKeyword("join");
+        return i > 0
+                && (tokens.get(i - 1).isKeyword("join")
+                        || beginsFromList(tokens, i - 1)
+                        || (tokens.get(i - 1).isSymbol(",") && isInFromList(tokens, i - 1)));
+    }
+
+    private static boolean isInFromList(List<Token> tokens, int comma) {
+        for (int i = comma, depth = 0; i >= 0 && depth >= 0; i--) {
+            Token token = tokens.get(i);
+            if (depth == 0 && beginsFromList(tokens, i)) {
+                return true;
+            } else if (depth == 0 && (token.isSymbol(";") || AFTER_FROM.stream().anyMatch(token::isKeyword))) {
+                return false;
+            }
+            depth += token.isSymbol(")") || token.isSymbol("]")
+                    ? 1
+                    : token.isSymbol("(") || token.isSymbol("[") ? -1 : 0;
         }
-        int opening = i - 1;
+        return false;
+    }
+
+    private static boolean beginsFromList(List<Token> tokens, int i) {
+        if (i < 1 || !tokens.get(i).isKeyword("from")) {
+            return false;
+        }
+        int opening = i;
         for (int depth = 0; opening > 0 && depth >= 0; opening--) {
             depth += tokens.get(opening).isSymbol(")") ? 1 : tokens.get(opening).isSymbol("(") ? -1 : 0;
         }
-        return !tokens.get(i - 2).isKeyword("distinct")
+        return !tokens.get(i - 1).isKeyword("distinct")
                 && !TAKING_FROM.contains(tokens.get(opening).text());
     }
 

@@ -10,6 +10,7 @@ import io.tidewater.table.schema.ColumnType;
 import io.tidewater.table.schema.Comment;
 import io.tidewater.table.schema.SourceView;
 import io.tidewater.table.schema.TableSchema;
+import io.tidewater.table.schema.UnmirroredKinds;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -55,6 +56,23 @@ class RenamingTest {
             mirror = SourceAttributes.replacingAllOf(source, Attributes.NONE).applyTo(mirror);
         }
         assertThat(mirror).isEqualTo(own[0]);
+    }
+
+    @Test
+    void aSchemaOfTheFirstSourceLeavesItsNamesakesAttributesAlone() {
+        String topic = UnmirroredKinds.TOPIC;
+        Attributes mirror = new Renaming(SOURCES.get(1))
+                .inMirror(AttributeChange.replacingAll(Attributes.of(Map.of(topic + ".\"public\".\"t\"", "further"))))
+                .applyTo(Attributes.NONE);
+        Attributes clashing = Attributes.of(Map.of(topic + ".\"a\".\"t\"", "first"));
+        assertThat(mirror.values()).containsKeys(clashing.values().keySet().toArray(String[]::new));
+
+        for (AttributeChange change : List.of(
+                AttributeChange.between(Attributes.NONE, clashing),
+                AttributeChange.between(clashing, Attributes.NONE),
+                AttributeChange.replacingAll(clashing))) {
+            assertThat(change.applyTo(mirror)).as("%s", change).isEqualTo(mirror);
+        }
     }
 
     @Test

@@ -19,6 +19,9 @@ class SqlNamesTest {
             SELECT sales.f(sales.x::sales.t) FROM sales               | SELECT b_sales.f(sales.x::b_sales.t) FROM sales
             SELECT extract(day FROM s.at) FROM s.s                    | SELECT extract(day FROM s.at) FROM b_s.s
             SELECT 1 FROM s.s WHERE 1 IS DISTINCT FROM s.n            | SELECT 1 FROM b_s.s WHERE 1 IS DISTINCT FROM s.n
+            SELECT s.a, s.b FROM t JOIN u ON f(a, b), s.x s           | SELECT s.a, s.b FROM t JOIN u ON f(a, b), b_s.x s
+            SELECT 1 FROM s.x s, f(1, s.a) ORDER BY 1, s.b            | SELECT 1 FROM b_s.x s, f(1, s.a) ORDER BY 1, s.b
+            SELECT 1 IS DISTINCT FROM 2, s.a FROM s.x s               | SELECT 1 IS DISTINCT FROM 2, s.a FROM b_s.x s
             SELECT 'public.x', pg_catalog.abs(1), arg.field           | SELECT 'public.x', pg_catalog.abs(1), arg.field
             SELECT public.t.c OPERATOR(public.=) 1 FROM public.t      | SELECT b.t.c OPERATOR(b.=) 1 FROM b.t
             SELECT x.a FROM json_to_record('{}') x(a public.level)    | SELECT x.a FROM json_to_record('{}') x(a b.level)

@@ -146,7 +146,8 @@ class SourcesIT {
                     .containsExactly("20|9");
             assertDenied(ana, "SELECT * FROM billing_sales.sales");
             update(ana, "SET search_path = billing");
-            assertDenied(ana, "SELECT public.everything()");
+            assertThatThrownBy(() -> rows(ana, "SELECT public.everything()"))
+                    .hasMessageContaining("relation \"accounts\" does not exist");
             update(ana, "RESET search_path; SET ROLE clerks");
             assertThat(rows(ana, "SELECT count(*) FROM sales.sales")).containsExactly("9");
             for (Connection stranger : List.of(ana, root)) {
