@@ -28,7 +28,7 @@ Each is one run. The first had three threads, a load of about 80, a cold compile
 **The targets of 8 ns and one byte are missed.**
 
 **TPC-H at scale 1 took 0.73 of DuckDB's time on Parquet** (0.78 of its processor time), in one run on 3 cores at a load of 84, with equal answers. The last entry has 0.50 on another machine, and the target is 0.35.
-No run here compares the two commits, so this may be a loss. The compiler had about 30% of the node's samples. Query 18 took 1.6 s, or 7.7 times DuckDB's time, at 1.9 times its processor time. That is not explained. Queries 10 and 17 took 0.75 and 0.86.
+No run here compares the two commits, so this may be a loss. The compiler had about 30% of the node's samples. Query 18 took 1.6 s, or 7.7 times DuckDB's time, at 1.9 times its processor time. Over a third of the samples of its large grouping lie under the route by ranges, as a held side, so that may be computed again for each range. This was not confirmed. Queries 10 and 17 took 0.75 and 0.86.
 
 ## What left Java for its size
 
