@@ -50,6 +50,8 @@ The owner of a view or function has no such set.
 The simulation runs three sources, two capture nodes and apply under faults, adds one source and removes another. A source that is down either fails or hangs. It checks rows and feeds against each source's model, at the ends of batches and inside them.
 The cluster test compares PostgreSQL 15 and 18, with objects of the same names in both, against the mirror.
 
+With one source, capture costs what that of 0.5.1 did. Both followed one database at once, on three cores under a load of 100. For 600,000 one-row commits after a warm-up, they took 13.1 s and 13.6 s of processor time. Single rounds differed by up to a fifth.
+
 ### A trial under faults
 
 One run on three cores of a machine whose load was 30 to 130, so its times say little. A mirror of 0.5.1 was upgraded, and gained two sources with no new copy: PostgreSQL 18, and a second database on the first's server of version 15.

@@ -2,6 +2,7 @@ package io.tidewater.table.source;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidewater.testkit.KnownBug;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -28,6 +29,13 @@ class SqlNamesTest {
             """)
     void renamesSchemasAndNothingElse(String atSource, String inMirror) {
         assertThat(NAMES.inText(atSource, Set.of("arg"), Set.of(), false)).isEqualTo(inMirror);
+    }
+
+    @Test
+    @KnownBug(value = "The schema is taken for the alias, and then means the source's public", failsWith = "ONLY b_b.t")
+    void renamesASchemaThatIsNamedAsTheSourceAndAnAlias() {
+        assertThat(NAMES.inText("SELECT b.x FROM ONLY b.t b", Set.of(), Set.of(), false))
+                .isEqualTo("SELECT b.x FROM ONLY b_b.t b");
     }
 
     @Test
