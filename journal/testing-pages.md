@@ -40,3 +40,27 @@ Now all use the kept reader. `IndexSourceTest` fails without that. The cause was
 ## Not tested
 
 Lost or damaged objects of an index in the store, a first build by several apply nodes, runs of format 4, tables over 200,000 rows, and high rates.
+
+# Spreading, pieces, lists and vector loops
+
+A second check from outside, on three query nodes with `query.spread_rows=0`, against PostgreSQL 18 at an exported snapshot. It found no leak or crash, and no wrong answer at a known position.
+
+Orders, their lines and customers had NULLs, extreme integers, 38-digit numerics, NaN, infinities, minus zero and two collations. A writer inserted, updated, deleted, changed keys and tenants, and added and dropped columns.
+Four readers drew groupings, joins and lists, in `live` and `applied`, as the owner and three users under different policies. One node was paused repeatedly, and in runs 2 and 3 another was killed.
+The metrics show that most queries were spread, that about 150 lists stopped early, and that small caches stayed full. A node's list of compiled code had all the vector loops.
+Everything shared three cores of a machine with a load of 90 to 180, so these are few answers, at under one commit a second.
+
+| seed | key | lines | `query.memory_cache` | equal answers | of them, with a node paused or killed | same SQLSTATE |
+|---|---|---|---|---|---|---|
+| 1 | UUID | 240,000 | 2 MB | 67 | 10 | 1 |
+| 2 | text | 120,000 | 8 MB | 1,083 | 419 | 49 |
+| 3 | `bigint` | 300,000 | 256 MB | 1,013 | 461 | 42 |
+
+Thirty-nine forms of query aimed at the rules of division, over ten kinds of key, gave 783 equal answers, 642 of them with a spread plan. Prefixes of 46 bytes or more, or that end in the last code point, and lists over them gave 510.
+
+A fourth run, with ICU keys, ran two scripts at once that each wrote to the table that the other compared, so neither knew its position: 377 answers were equal and 8 differed.
+With the same seeds and one writer at a time, all 87 were equal, 23 of them through the narrow index. That repeat was shorter.
+
+A query that overflows can take seconds to fail on busy cores, and once took 34 s: one stack showed it waiting for DuckDB. With a cache of 2 MB, ordinary queries took up to 30 s, on nodes that had just started.
+
+Not tested: stints, tables of millions of rows, a rewrite of a table, and answers from shapes. Sums of floats had only exact terms, and groupings were compared with minus zero as zero.
