@@ -47,7 +47,8 @@ Twenty polls each rested for twenty times their work, so each took its twentieth
 | Longer rests | Tests and small databases would wait too, by the chance of one slow look. |
 | **A row from the event trigger, the tripwires, the newest oid, and roles** | Chosen, with a sweep whose period is in proportion to the catalog. Up to about 500 tables it comes at every tick, as before. |
 
-A look that has taken 50 ms runs on another connection, so that the ticks go on. A connection for each such look made 57 in 20 idle seconds among 800 tables on a crowded machine, so those that queue up share one. The digest of privileges is polled as before, since it alone finds `REASSIGN OWNED`.
+A look that has taken 50 ms runs on another connection, so that the ticks go on. Those that queue up share one. Among 800 tables, 20 idle seconds had 57 new connections before that and 42 after, as with 0.5.1, each in one run under another load.
+The looks were wrongly blamed for most of those. `PrimaryWatch` opens one a second and `LogWatch` one in two, both on purpose; the rest has not been traced. The digest of privileges is polled as before, since it alone finds `REASSIGN OWNED`.
 
 Each commit with DDL copied capture's whole catalog, and each look at access read every relation. The catalog is now made of persistent maps, and a look reads only the relations whose hashes changed.
 
