@@ -83,4 +83,4 @@ None of these was measured by itself. Slow calls that are spread over all owners
 
 ### Worse on purpose
 
-A large tenant's queries leave a silent owner after 500 ms, where it took 50. So do all while the cluster is strained. A dead node's heirs fetch its pages after a minute, and not at once. A rare statement no longer has its shape on just one node.
+While the cluster is strained, queries leave a silent owner after 500 ms, where it took 50. A dead node's heirs fetch its pages after a minute, and not at once. A rare statement no longer has its shape on just one node.

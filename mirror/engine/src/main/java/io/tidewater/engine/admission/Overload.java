@@ -86,6 +86,10 @@ final class Overload {
             return !isPatient && remainingNanos < COSTLY_NANOS;
         }
 
+        private boolean isCheapAndPooled() {
+            return isCheap() && traffic == Traffic.POOLED;
+        }
+
         private boolean isLarge() {
             return isPatient || remainingNanos >= Seat.SMALL_NANOS;
         }
@@ -150,7 +154,9 @@ final class Overload {
         final Multiset<Tenant> tenants = HashMultiset.create();
         final Standing queue = new Standing();
         final Standing cheapQueue = new Standing();
+        final Standing pooledQueue = new Standing();
         int cheap;
+        int pooled;
         long largeNanos;
         long spentNanos;
     }
@@ -183,6 +189,7 @@ final class Overload {
                 Pool pool = pools.computeIfAbsent(tenant.user(), _ -> new Pool());
                 pool.tenants.add(tenant);
                 pool.cheap += waiter.isCheap() ? 1 : 0;
+                pool.pooled += waiter.isCheapAndPooled() ? 1 : 0;
                 if (waiter.isLarge()) {
                     pool.large.add(waiter);
                     pool.largeNanos += waiter.remainingNanos;
@@ -214,6 +221,7 @@ final class Overload {
         for (Pool pool : pools.values()) {
             pool.queue.passAsPool(nanos, pool.tenants.size());
             pool.cheapQueue.passAsPool(nanos, pool.cheap);
+            pool.pooledQueue.passAsPool(nanos, pool.pooled);
             if (pool.cheapQueue.nanos == 0) {
                 pool.spentNanos = 0;
             } else if (pool.spentNanos < FUTILE_NANOS) {
@@ -247,13 +255,15 @@ final class Overload {
         long patienceNanos = LongMath.saturatedAdd(PATIENCE_NANOS, limitNanos);
         boolean hasManyCostly = pool.tenants.size() - pool.cheap > LARGE_KEPT;
         boolean cheapStand = pool.cheap > MOST_WAITING - LARGE_KEPT && pool.cheapQueue.stands(patienceNanos);
+        // A queue of clients who each wait for their answer is no reason to refuse a pool's queries.
+        boolean pooledStand = pool.cheapQueue.isRelapse() || pool.pooledQueue.stands(patienceNanos);
         if (hasManyCostly && (isHopeless || pool.queue.stands(patienceNanos))) {
             refuse(pool.large.last(), pool.queue);
         } else if (cheapStand && pool.large.size() > LARGE_KEPT) {
             refuse(pool.large.last(), pool.cheapQueue);
         } else if (cheapStand
                 && pool.spentNanos < FUTILE_NANOS
-                && (newest.traffic == Traffic.POOLED || late.isRelapse())
+                && ((newest.traffic == Traffic.POOLED && pooledStand) || late.isRelapse())
                 && newest.usedNanos == 0
                 && isCrowding(pool, newest.tenant)) {
             refuse(newest, pool.cheapQueue);
@@ -287,6 +297,7 @@ final class Overload {
         if (waiter.traffic != Traffic.COSTLY && pool != null) {
             pool.tenants.remove(waiter.tenant);
             pool.cheap -= waiter.isCheap() ? 1 : 0;
+            pool.pooled -= waiter.isCheapAndPooled() ? 1 : 0;
             pool.largeNanos -= pool.large.remove(waiter) ? waiter.remainingNanos : 0;
         }
     }

@@ -137,6 +137,10 @@ final class Schedule {
             seat.isGuest = false;
             change(seat, Math.max(seat.remainingNanos, unheard.applyAsLong(seat) / 2), false);
         }
+        // Seats that came in as small may have proved large.
+        for (long large = running.stream().filter(seat -> seat.rank() > 0).count(); large > cores; large--) {
+            makeRoom(null);
+        }
         if (!turns.isEmpty()) {
             makeRoom(null);
             dispatch(now);

@@ -149,6 +149,13 @@ class OverloadTest {
     }
 
     @Test
+    void clientsThatEachWaitForTheirSmallAnswersAreNotRefusedNorIsAPoolBesideThem() {
+        standFull(SMALL, 0);
+        assertThat(refusedOf(queue(4 * MOST_WAITING, POOL, SMALL, 0))).isZero();
+        assertThat(refusedOf(queue(4 * MOST_WAITING, POOL, POOLED, 0))).isZero();
+    }
+
+    @Test
     void aPoolThatNeverHadTimeToSpareIsCutOnceItsQueriesAreLate() {
         queue(4 * MOST_WAITING, POOL, SMALL, 0);
         pass(2400);

@@ -144,7 +144,7 @@ public final class OwnerCalls {
         }
 
         boolean mayAnswer() {
-            return reply == null && !owners.hasGone(node, tenant);
+            return reply == null && !owners.hasGone(node);
         }
 
         boolean isAnswered() {

@@ -105,7 +105,7 @@ public final class Owners {
     }
 
     private boolean isFit(QueryPeer peer, TenantHash tenant, long now) {
-        if (!peer.standing().serving() || hasGone(peer, tenant)) {
+        if (!peer.standing().serving() || hasGone(peer)) {
             return false;
         } else if (mustStay(tenant)) {
             return true;
@@ -115,17 +115,21 @@ public final class Owners {
                 && (!isSlow(peer, peer.health(), now) || areMostSlow(now));
     }
 
-    /** Whether it has been silent for so long that the tenant's runs should go elsewhere. */
-    boolean hasGone(QueryPeer peer, TenantHash tenant) {
+    /** Whether it has been silent for so long that its runs should go elsewhere. */
+    boolean hasGone(QueryPeer peer) {
         boolean isSilent = peer.health() == Health.SILENT;
         long silence = timesOf(peer).noteSilence(isSilent, environment.nanoTime());
-        return isSilent && (silence >= LONGEST_PAUSE_NANOS || !mustStay(tenant));
+        return isSilent && (silence >= LONGEST_PAUSE_NANOS || !isStrained());
     }
 
     /** Whether a second node would take longer to fetch the tenant than it can save, or has no time for that. */
     boolean mustStay(TenantHash tenant) {
+        return isStrained() || isLarge(tenant);
+    }
+
+    private boolean isStrained() {
         refresh();
-        return isLarge(tenant) || environment.nanoTime() - strainedUntil < 0;
+        return environment.nanoTime() - strainedUntil < 0;
     }
 
     /** Whether the calls that wait for it are taking the connections of its callers' pools, which other owners' tenants need. */

@@ -211,7 +211,7 @@ class OwnersTest {
     }
 
     @Test
-    void aLargeTenantIsNotLoadedTwiceUnlessItsOwnerStaysSilent() {
+    void aLargeTenantIsNotLoadedTwiceUnlessItsOwnerFallsSilent() {
         learnThatRunsAreQuick();
         TenantHash large = ofLast.getFirst();
         answersAfter(last, 0, 200);
@@ -222,7 +222,24 @@ class OwnersTest {
         assertThat(callsMade()).isEqualTo(before + 1);
 
         last.onCall = _ -> last.health = Health.SILENT;
-        assertThat(millisToRun(large)).isBetween(500L, 550L);
+        assertThat(millisToRun(large)).isLessThan(50);
+    }
+
+    @Test
+    void aSmallTenantLeavesASilentOwnerAtOnce() {
+        learnThatRunsAreQuick();
+        last.onCall = _ -> last.health = Health.SILENT;
+        assertThat(millisToRun(ofLast.getFirst())).isLessThan(30);
+        assertThat(ownedBy(last)).isEmpty();
+    }
+
+    @Test
+    void anOwnerWhoseQueueMakesItLateLosesAllItsSmallTenants() {
+        learnThatRunsAreQuick();
+        crowd(List.of(last));
+        answersAfter(last, 400, 1);
+        assertThat(ofLast.subList(0, 5)).allMatch(tenant -> millisToRun(tenant) < 100);
+        assertThat(ownedBy(last)).isEmpty();
     }
 
     @Test
