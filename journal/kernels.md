@@ -28,7 +28,7 @@ Each is one run. The first had three threads, a load of about 80, a cold compile
 **The targets of 8 ns and one byte are missed.**
 
 **TPC-H at scale 1 took 0.73 of DuckDB's time on Parquet** (0.78 of its processor time), in one run on 3 cores at a load of 84, with equal answers. The last entry has 0.50 on another machine, and the target is 0.35.
-No run here compares the two commits, so this may be a loss. The compiler had about 30% of the node's samples. Query 18 took 1.6 s, or 7.7 times DuckDB's time, at 1.9 times its processor time. Over a third of the samples of its large grouping lie under the route by ranges, as a held side, so that may be computed again for each range. This was not confirmed. Queries 10 and 17 took 0.75 and 0.86.
+No run here compares the two commits, so this may be a loss. The compiler had about 30% of the node's samples. Query 18 took 1.6 s, or 7.7 times DuckDB's time: see below.
 
 ## What left Java for its size
 
@@ -76,6 +76,24 @@ The last was dropped. The others are in one class, which has a plain form for ot
 
 **Until the optimising compiler has come to them, the loops allocate every vector.** On a fresh node with 3 cores it was busy for minutes, and TPC-H's first query took 6.5 s, and 660 ms when it ran again.
 So a node now exercises them as it starts, which takes about a second of one core. They are never inlined, so that this work lasts. That query then took 4.3 s, and 117 ms.
+
+## TPC-H's query 18
+
+We guessed that each stint computed its `IN` subquery again. It does not: that scan gets the range too. But **a lone node should not have run it in stints.**
+The subquery's 6M rows were counted as held, though they stream into 1.5M groups. And stints began at 2M held rows, where a whole run holds 4M. Both are corrected.
+In stints, 30% of its samples were in scans, which a range makes look filtered, so that they pass each other keys that rule nothing out.
+
+| scale 1, 9 shared cores, load 120 to 170 | before | after |
+|---|---|---|
+| Query 18 repeated on a warm node, median ms | 675 and 500 | 340 |
+| Its samples for each run | 171 and 128 | 132 |
+| Query 18 among the 22, on a fresh node: of DuckDB's time, and of its processor time | 2.2, 1.6 | 3.3, 1.7 |
+| All 22, likewise | 0.71, 0.71 | 0.67, 0.72 |
+
+It was the only query in stints. Single runs of it took 300 to 880 ms afterwards, so **no gain in processor time is shown, and the mean's change is noise.** The earlier 8 to 10 times, on 3 and 4 cores, did not recur on 9.
+
+What remains is the table of keys, with over a third of its samples. Each thread sees too few of the keys for an array, so it hashes them, and each merge hashes them again.
+Query 22 (1.2 to 1.7) goes to DuckDB, and a fifth of its samples compare each text with each of seven in a list. Neither was changed.
 
 ## Wrong guesses
 

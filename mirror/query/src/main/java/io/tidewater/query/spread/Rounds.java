@@ -10,6 +10,7 @@ import java.util.DoubleSummaryStatistics;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -20,6 +21,12 @@ import java.util.stream.IntStream;
 final class Rounds {
     /** Testing a row costs about this share of computing with it. */
     private static final double TEST_COST = 0.25;
+
+    /** A guess, for a grouping by the first column of a key. */
+    private static final double GROUPS_PER_ROW = 0.25;
+
+    /** A whole run holds so many beside a scan that it streams, and is about twice as fast as one in stints. */
+    private static final long MOST_HELD_WHOLE = 2 * Share.MOST_HELD_ROWS;
 
     /** The parts together may take this many times the work of the whole. */
     private static final double MOST_WASTE = 3;
@@ -38,6 +45,10 @@ final class Rounds {
             return Math.max(1, Math.ceil(heldRows / nodes / Share.MOST_HELD_ROWS));
         }
 
+        boolean needsStints(int nodes) {
+            return heldRows > MOST_HELD_WHOLE && stints(nodes) > 1;
+        }
+
         double perNode(int nodes) {
             return divided / nodes + stints(nodes) * repeated;
         }
@@ -47,7 +58,7 @@ final class Rounds {
             double whole = divided + repeated;
             return divided >= leastRows
                     && nodes * perNode(nodes) <= MOST_WASTE * whole
-                    && (perNode(nodes) <= (1 - LEAST_GAIN) * whole || stints(nodes) > 1);
+                    && (perNode(nodes) <= (1 - LEAST_GAIN) * whole || needsStints(nodes));
         }
     }
 
@@ -92,7 +103,7 @@ final class Rounds {
                         }));
         double spread = workOfRest()
                 + chosen.stream().mapToDouble(round -> round.perNode(nodes)).sum();
-        boolean needsStints = chosen.stream().anyMatch(round -> round.stints(nodes) > 1);
+        boolean needsStints = chosen.stream().anyMatch(round -> round.needsStints(nodes));
         return leastRows == 0 || spread <= (needsStints ? MOST_WASTE : 1 - LEAST_GAIN) * whole ? chosen : List.of();
     }
 
@@ -118,21 +129,39 @@ final class Rounds {
 
     private Round round(int place, List<ScanSize> found) {
         Division division = plan.division(place);
-        DoubleSummaryStatistics yielded = division.ranged().keySet().stream()
+        double yielded = division.ranged().keySet().stream()
                 .mapToDouble(scan -> found.get(scan).yielded())
-                .summaryStatistics();
+                .sum();
         Map<Boolean, Double> read = plan.byKey(division).stream()
                 .collect(Collectors.partitioningBy(
                         sizes::skipsByKey,
                         Collectors.summingDouble(scan -> found.get(scan).read())));
-        double divided = yielded.getSum() + TEST_COST * read.getOrDefault(true, 0.0);
+        double divided = yielded + TEST_COST * read.getOrDefault(true, 0.0);
         // Each node would have to fetch and keep all of those.
         double unskipped = (1 - TEST_COST) * read.getOrDefault(false, 0.0);
-        // The largest is streamed, unless a grouping below has a group for each of its keys.
-        boolean groupsByKey = plan.divisions().all().stream()
-                .anyMatch(inner -> inner.step() < division.step() && inner.scan() == division.scan());
-        double held = yielded.getSum() - yielded.getMax() * (groupsByKey ? 1 - TEST_COST : 1);
+        double held = heldRows(division, plan.divisions().all(), found);
         return new Round(place, divided, Math.max(0, work(found) - divided) + unskipped, held);
+    }
+
+    /**
+     * Of the ranged scans, the largest is streamed. So is one that a grouping below reads by itself. That is a step of its own, whose
+     * groups count if they are more than the join holds.
+     */
+    static double heldRows(Division division, List<Division> all, List<ScanSize> found) {
+        List<Division> below =
+                all.stream().filter(inner -> inner.step() < division.step()).toList();
+        var joined = new DoubleSummaryStatistics();
+        double groups = 0;
+        for (int scan : division.ranged().keySet()) {
+            if (scan != division.scan()
+                    && below.stream().anyMatch(inner -> inner.ranged().keySet().equals(Set.of(scan)))) {
+                groups += GROUPS_PER_ROW * found.get(scan).yielded();
+            } else {
+                joined.accept(found.get(scan).yielded());
+            }
+        }
+        boolean groupsByKey = below.stream().anyMatch(inner -> inner.scan() == division.scan());
+        return Math.max(groups, joined.getSum() - joined.getMax() * (groupsByKey ? 1 - GROUPS_PER_ROW : 1));
     }
 
     private double workOfRest() {
