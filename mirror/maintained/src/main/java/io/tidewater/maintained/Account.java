@@ -7,7 +7,7 @@ import java.util.function.LongSupplier;
 
 /**
  * What a shape costs and what it saves, in nanoseconds of work. Waiting is none, or a slow node would build ever more. Only a
- * {@linkplain Policy#commonGap common}  shape may cost more than it saves.
+ * {@linkplain Policy#commonGap common} shape may cost more than it saves.
  */
 final class Account {
     /** After a shape has failed to pay, its query must run for so many times the loss before the next try. */

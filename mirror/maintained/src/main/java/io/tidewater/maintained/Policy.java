@@ -15,7 +15,7 @@ import java.time.Duration;
  * @param commonGap a shape is common if at least one in so many of the node's queries is a run of it
  * @param credit how far a shape's upkeep may exceed what it saves before it is dropped
  * @param checkPause the least time between two answers that are also computed the plain way
- * @param longestGap the mean time between a query's runs on this node, above which it is scanned however long that takes
+ * @param longestGap the mean time between a query's runs on this node, above which it is scanned however long that takes, unless it is common
  */
 public record Policy(
         long memoryBytes,
