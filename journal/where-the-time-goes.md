@@ -1,7 +1,7 @@
 # Where the time goes
 
 **At 20 billion rows, 0.5.1 does not do the main job.** It missed the p99 of 100 ms at every load, failed 7% of queries at a tenth of the target's 10,000 a second, and collapsed at a quarter.
-This page has that run, a model of it on one machine, and what the model shows of packed pages. Each figure is one run. Times are in ms unless they say otherwise, and a failed query counts as 10 s.
+[The portal at full size](portal-at-full-size.md) has the later runs. This page has that run, a model of it on one machine, and what the model shows of packed pages. Each figure is one run. Times are in ms unless they say otherwise, and a failed query counts as 10 s.
 
 ## 0.5.1 at full size
 
