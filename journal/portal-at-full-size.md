@@ -96,8 +96,8 @@ On the idle cluster, a query of rank 970 took 90 to 500 ms at first and then 13 
 | **The ranks below about 450 do not fit the disks,** by arithmetic. They are a third of a percent of the queries, beside the 100 largest. | Nodes fetch 50 to 85 MB/s without pause, and the store's client is 10 to 14% of their samples. | Keep only the columns that are read. Second owners' copies take a quarter of the disk. |
 | **Masks and the tail cost far more than in the model.** | Analysts' p90 was 1 to 2 s in run 3's training, and 10 s once commits came. Opening a tenant's scans is 10 to 16% of samples, over 24 runs of line items and 14 of each other table. | Masks that stay with the pieces; fewer runs. |
 | **A key join holds and hashes one side.** | Idle, on all nodes: 22M rows of one table take 36 to 58 ms, and 14M shipments with their invoices 1,050 to 1,330. | A merge join. |
-| **A small query crosses many threads on busy, stolen cores.** | The smallest tenants' median is 26 to 40 ms, and 13 when idle. Queries queue while 13 to 19% of the cores are idle. | Fewer hand-offs; leave a core to the tunnel and to small queries. |
-| **Clients' pools fill with slow queries.** | Above 5,000 a second the median is seconds, while a query spends 70 to 130 ms on its connection. | Refuse sooner. |
+| **A small query crosses many threads on busy, stolen cores.** | The smallest tenants' median is 26 to 40 ms, where rank 970 took 13 when idle. Queries queue while 13 to 19% of the cores are idle. | Fewer hand-offs; leave a core to the tunnel and to small queries. |
+| **Clients' pools fill with slow queries.** | Above 5,000 a second the median is seconds, while a small query spends 70 to 130 ms on its connection. | Refuse sooner. |
 | Pauses | 2 to 3.4% of the time, and up to 160 ms. | |
 
 ### What the runs found, and what was changed between them
