@@ -306,7 +306,8 @@ public final class KeptShape implements Upkeep.Listener {
     private synchronized void consider(Snapshot snapshot) {
         if (upkeep != null || barred) {
             return;
-        } else if (!account.isCommon() && rate.perSecond() * node.policy.longestGap().toSeconds() < 1) {
+        } else if (!account.isCommon()
+                && rate.perSecond() * node.policy.longestGap().toSeconds() < 1) {
             reason = wasDropped ? reason : "it runs too seldom";
             return;
         }
