@@ -226,6 +226,8 @@ class AsOfIT {
         cluster.awaitPostgres();
         try (Connection user = cluster.newUser(name, "--as-source")) {
             String before = positionAfter("UPDATE notes SET secret = secret");
+            // Capture learns of casts by looking, and a look may count for a position that it has not yet published.
+            cluster.awaitPostgres();
             update(
                     source,
                     "CREATE FUNCTION zero%s RETURN 0::bigint; CREATE %s; GRANT SELECT ON %3$s TO %3$s"

@@ -129,29 +129,49 @@ class RowSecurityIT {
         }
     }
 
-    @ParameterizedTest
-    @ValueSource(
-            strings = {
+    static List<String> recurringSums() {
+        return List.of(
                 "SELECT sum(txt::int) FROM sales",
                 "SELECT sum(txt::int) FROM items",
                 "SELECT sum(i.txt::int) FROM items i JOIN sales s ON s.id = i.sale WHERE i.id % 2 = 0",
                 "SELECT sum(s.txt::int), count(t.id) FROM sales s LEFT JOIN sales t ON t.id = s.next",
                 "SELECT sum(txt::int) FROM sales WHERE shop = current_setting('app.shop')::int8::int",
-                "SELECT sum(i.txt::int) FROM sales s JOIN items i ON i.sale = s.id"
-            })
-    void oneShapeServesAllTenantsAndKeepsEachOnesErrors(String sql) {
+                "SELECT sum(i.txt::int) FROM sales s JOIN items i ON i.sale = s.id");
+    }
+
+    @ParameterizedTest
+    @MethodSource("recurringSums")
+    void oneShapeServesAllTenants(String failing) {
+        String sql = failing.replaceAll("((?:\\w\\.)?txt)::int", "length($1)");
         QueryExecutor.DUCKDB.chosenIn(pool);
         Eventually.until("a shape answers", () -> {
             long before = total("maintained_answers_total");
             for (int i = 0; i < 10; i++) {
-                // A result that is kept would spare the shape.
-                var _ = Answer.of(source, Probe.of("UPDATE sales SET shop = shop WHERE id = 3 RETURNING id"));
-                assertThat(essence(ask(pool, SHOPS.getFirst(), sql)))
-                        .isEqualTo(essence(ask(source, SHOPS.getFirst(), sql)));
-                assertThat(ask(pool, SHOPS.getLast(), sql)).isInstanceOf(Answer.Failure.class);
+                outdateKeptResults();
+                for (Tenant shop : SHOPS) {
+                    assertThat(essence(ask(pool, shop, sql))).isEqualTo(essence(ask(source, shop, sql)));
+                }
             }
             return total("maintained_answers_total") > before;
         });
+    }
+
+    /** The runs are enough for a shape to be tried, which the other shops' rows make fail. */
+    @ParameterizedTest
+    @MethodSource("recurringSums")
+    void aRecurringStatementKeepsEachTenantsErrors(String sql) {
+        QueryExecutor.DUCKDB.chosenIn(pool);
+        for (int i = 0; i < 60; i++) {
+            outdateKeptResults();
+            assertThat(essence(ask(pool, SHOPS.getFirst(), sql)))
+                    .isEqualTo(essence(ask(source, SHOPS.getFirst(), sql)));
+            assertThat(ask(pool, SHOPS.getLast(), sql)).isInstanceOf(Answer.Failure.class);
+        }
+    }
+
+    /** A result that is kept would spare the shape. */
+    private static void outdateKeptResults() {
+        var _ = Answer.of(source, Probe.of("UPDATE sales SET shop = shop WHERE id = 3 RETURNING id"));
     }
 
     /** Only Java answers this form, so a refusal would say that the scans passed the limit. */
