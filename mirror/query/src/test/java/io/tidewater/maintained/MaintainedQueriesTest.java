@@ -172,7 +172,7 @@ class MaintainedQueriesTest {
     }
 
     @Test
-    void aStatementThatRunsSeldomGetsNoShape() throws SQLException {
+    void anUncommonStatementThatRunsSeldomGetsNoShape() throws SQLException {
         start(
                 follower,
                 new Policy(
@@ -182,7 +182,7 @@ class MaintainedQueriesTest {
                         1,
                         Duration.ZERO,
                         Duration.ZERO,
-                        Integer.MAX_VALUE,
+                        -1,
                         Duration.ofDays(1),
                         Duration.ZERO,
                         Policy.Builds.USUAL,

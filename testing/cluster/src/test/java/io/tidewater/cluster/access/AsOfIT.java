@@ -226,7 +226,7 @@ class AsOfIT {
         cluster.awaitPostgres();
         try (Connection user = cluster.newUser(name, "--as-source")) {
             String before = positionAfter("UPDATE notes SET secret = secret");
-            // Capture learns of casts by looking, and a look may count for a position that it has not yet published.
+            // Capture's check for unseen DDL may list a cast at an earlier commit that it is still decoding.
             cluster.awaitPostgres();
             update(
                     source,

@@ -19,7 +19,9 @@ import io.tidewater.testkit.tenants.TenantQueries;
 import io.tidewater.testkit.tenants.TenantSchema;
 import java.io.IOException;
 import java.io.StringWriter;
+import java.io.UncheckedIOException;
 import java.net.URI;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
@@ -156,16 +158,36 @@ class RowSecurityIT {
         });
     }
 
-    /** The runs are enough for a shape to be tried, which the other shops' rows make fail. */
     @ParameterizedTest
     @MethodSource("recurringSums")
     void aRecurringStatementKeepsEachTenantsErrors(String sql) {
         QueryExecutor.DUCKDB.chosenIn(pool);
-        for (int i = 0; i < 60; i++) {
-            outdateKeptResults();
-            assertThat(essence(ask(pool, SHOPS.getFirst(), sql)))
-                    .isEqualTo(essence(ask(source, SHOPS.getFirst(), sql)));
-            assertThat(ask(pool, SHOPS.getLast(), sql)).isInstanceOf(Answer.Failure.class);
+        long before = shapesEndedByHiddenRows();
+        Eventually.until("other shops' rows have ended a shape", () -> {
+            boolean hasEnded = shapesEndedByHiddenRows() > before;
+            for (int i = 0; i < 10; i++) {
+                outdateKeptResults();
+                assertThat(essence(ask(pool, SHOPS.getFirst(), sql)))
+                        .isEqualTo(essence(ask(source, SHOPS.getFirst(), sql)));
+                assertThat(ask(pool, SHOPS.getLast(), sql)).isInstanceOf(Answer.Failure.class);
+            }
+            return hasEnded;
+        });
+    }
+
+    private static long shapesEndedByHiddenRows() {
+        try (Stream<Path> files = Files.walk(dir.resolve("logs"))) {
+            long count = 0;
+            for (Path log :
+                    files.filter(file -> file.toString().endsWith(".log")).toList()) {
+                count += new String(Files.readAllBytes(log), UTF_8)
+                        .lines()
+                        .filter(line -> line.contains("Dropped shape") && line.contains("cannot compute"))
+                        .count();
+            }
+            return count;
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
         }
     }
 
