@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.toList;
 
 import io.tidewater.base.PostgresPrograms;
 import io.tidewater.base.UserError;
+import io.tidewater.bench.Threads;
 import io.tidewater.bench.kestrel.Facts;
 import io.tidewater.bench.kestrel.Ledger;
 import io.tidewater.bench.kestrel.Workload;
@@ -16,10 +17,15 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.BitSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalInt;
+import java.util.Queue;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 
@@ -27,6 +33,14 @@ import java.util.stream.Stream;
 public final class PortalChecker {
     /** PostgreSQL takes about a minute to load so many. */
     private static final int MOST_SHIPMENTS = 250_000;
+
+    /** Of tenants who are too large for that. They are loaded on all cores. */
+    private static final int MOST_SHIPMENTS_OF_LARGE = 1_200_000;
+
+    private static final int MOST_ANALYSES = 16;
+    private static final Duration LARGE_TIMEOUT = Duration.ofMinutes(1);
+    /** The first is for a grouping by a primary key, which a view lacks. */
+    private static final Set<String> UNANSWERED = Set.of("42803", Reply.Failure.TIMEOUT);
 
     private static final int LARGE_MODEL = 32;
     private static final int SIZING_SAMPLE = 4_000_000;
@@ -55,13 +69,46 @@ public final class PortalChecker {
     }
 
     /**
-     * Returns the answers that it has checked: those of the tenants that fit, in the order given, and the analysts' if
-     * all tenants do.
+     * Returns the answers that it has checked: those of the tenants that fit, in the order given, and some of the analysts'
+     * and of larger tenants'.
      *
      * @param booked how many shipments there have ever been
      */
     public List<Answer> check(List<Answer> answers, int booked) throws SQLException, IOException {
-        BitSet tenants = tenantsThatFit(answers, booked);
+        if (booked <= MOST_SHIPMENTS) {
+            var all = new BitSet();
+            all.set(0, Facts.CUSTOMERS);
+            return checkInTurn(answers, all);
+        }
+        int[] sizes = sizesOfTenants(booked);
+        BitSet small = tenantsThatFit(answers, sizes);
+        return Stream.concat(
+                        checkInTurn(answers, small).stream(),
+                        checkLarge(largeThatFit(answers, sizes, small), booked).stream())
+                .toList();
+    }
+
+    List<Answer> checkLarge(List<Reach> reaches, int booked) throws SQLException, IOException {
+        Queue<Answer> checked = new ConcurrentLinkedQueue<>();
+        try (var server = new ScratchPostgres(programs().folder())) {
+            var versions = new ShipmentVersions(server, facts, ledger, reaches);
+            versions.load(booked);
+            Threads.forEach("large answers", AT_ONCE, reaches.size(), index -> {
+                Reach reach = reaches.get(index);
+                try (var postgres = new Pool(_ -> versions.at(reach.position()), false, 1, LARGE_TIMEOUT)) {
+                    Reply right = postgres.ask(reach.answer().request());
+                    if (!(right instanceof Reply.Failure failure && UNANSWERED.contains(failure.code()))) {
+                        compare(reach.answer(), right);
+                        checked.add(reach.answer());
+                    }
+                }
+            });
+        }
+        return List.copyOf(checked);
+    }
+
+    /** Replays the commits, and asks at each answer's position. */
+    private List<Answer> checkInTurn(List<Answer> answers, BitSet tenants) throws SQLException, IOException {
         List<Answer> checked = answers.stream()
                 .filter(answer -> answer.request().template().ofAnalyst()
                         ? tenants.cardinality() == Facts.CUSTOMERS
@@ -99,19 +146,47 @@ public final class PortalChecker {
                         answer.request().sql())));
     }
 
-    private BitSet tenantsThatFit(List<Answer> answers, int booked) {
-        var tenants = new BitSet();
-        if (booked <= MOST_SHIPMENTS) {
-            tenants.set(0, Facts.CUSTOMERS);
-            return tenants;
-        }
+    private int[] sizesOfTenants(int booked) {
         int step = Math.ceilDiv(booked, SIZING_SAMPLE);
         int[] sizes = new int[Facts.CUSTOMERS];
         for (int shipment = 0; shipment < booked; shipment += step) {
             sizes[facts.customer(shipment)] += step;
         }
-        // A small model is run to save time.
-        int room = MOST_SHIPMENTS / Math.ceilDiv(workload.tenants().every(), LARGE_MODEL);
+        return sizes;
+    }
+
+    /** A small model is run to save time. */
+    private int room(int shipments) {
+        return shipments / Math.ceilDiv(workload.tenants().every(), LARGE_MODEL);
+    }
+
+    /** Analysts' answers of different templates, one of them with line items, and those of the largest tenant who fits. */
+    private List<Reach> largeThatFit(List<Answer> answers, int[] sizes, BitSet checked) {
+        List<Reach> reaches =
+                answers.stream().map(Reach::of).flatMap(Optional::stream).toList();
+        OptionalInt largest = reaches.stream()
+                .flatMapToInt(reach -> reach.tenant().stream())
+                .filter(tenant -> !checked.get(tenant) && sizes[tenant] <= room(MOST_SHIPMENTS_OF_LARGE))
+                .min();
+        Map<String, Reach> analyses = new LinkedHashMap<>();
+        reaches.stream()
+                .filter(reach -> reach.tenant().isEmpty())
+                .forEach(reach -> analyses.putIfAbsent(
+                        reach.hasLines()
+                                ? ""
+                                : reach.answer().request().template().name(),
+                        reach));
+        return Stream.concat(
+                        analyses.values().stream().limit(MOST_ANALYSES),
+                        reaches.stream()
+                                .filter(reach ->
+                                        largest.isPresent() && reach.tenant().equals(largest)))
+                .toList();
+    }
+
+    private BitSet tenantsThatFit(List<Answer> answers, int[] sizes) {
+        var tenants = new BitSet();
+        int room = room(MOST_SHIPMENTS);
         for (Answer answer : answers) {
             int tenant = answer.request().subject();
             // A large tenant leaves room for the small ones.

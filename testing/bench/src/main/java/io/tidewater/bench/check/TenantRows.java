@@ -27,7 +27,7 @@ import java.util.stream.Stream;
 final class TenantRows {
     private static final int SHIPMENTS_PER_COPY = 10_000;
     private static final List<String> SHIPMENT_TABLES = List.of("shipments", "line_items", "invoices");
-    private static final List<String> OTHER_TABLES = List.of("carrier_charges", "container_claims", "depot_events");
+    static final List<String> OTHER_TABLES = List.of("carrier_charges", "container_claims", "depot_events");
 
     /** @param rows those of all tenants, since a row stays with the shipment that first wrote it */
     private record OtherTable(Map<Long, OtherRows.Entry> rows, Map<Long, OtherRows.Entry> unsent) {}
@@ -53,11 +53,7 @@ final class TenantRows {
                 KestrelPortal.schema()
                         .replace("CREATE TABLE", "CREATE UNLOGGED TABLE")
                         .replace("shipment_id int8", "shipment_id " + facts.keyType()));
-        var customers = new CopyText("customers");
-        for (int customer = 0; customer < Facts.CUSTOMERS; customer++) {
-            KestrelSchema.customer(customers, facts, customer);
-        }
-        customers.sendTo(postgres);
+        sendCustomers(postgres, facts);
         IntStream.range(0, facts.startShipments())
                 .parallel()
                 .filter(this::isKept)
@@ -67,6 +63,14 @@ final class TenantRows {
         unsent.addAll(shipments.keySet());
         send();
         Sql.run(postgres, KestrelPortal.replicaIndexes());
+    }
+
+    static void sendCustomers(Connection postgres, Facts facts) throws SQLException {
+        var customers = new CopyText("customers");
+        for (int customer = 0; customer < Facts.CUSTOMERS; customer++) {
+            KestrelSchema.customer(customers, facts, customer);
+        }
+        customers.sendTo(postgres);
     }
 
     void apply(Commit commit) {

@@ -12,6 +12,7 @@ public final class CopyText implements KestrelSchema.Row<RuntimeException> {
     private final StringBuilder text = new StringBuilder();
     private long lastTime;
     private String lastTimeText = "";
+    private String lastColumns = "";
     private final String table;
 
     public CopyText(String table) {
@@ -56,7 +57,16 @@ public final class CopyText implements KestrelSchema.Row<RuntimeException> {
 
     @Override
     public void end() {
-        text.setCharAt(text.length() - 1, '\n');
+        text.append(lastColumns).setCharAt(text.length() - 1, '\n');
+    }
+
+    /** Adds these columns to each further row. */
+    public void endRowsWith(String columns) {
+        lastColumns = columns + '\t';
+    }
+
+    public boolean isEmpty() {
+        return text.isEmpty();
     }
 
     public String table() {

@@ -17,11 +17,14 @@ import java.io.IOException;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class PortalCheckerTest {
     private static final int SHIPMENT = 7;
@@ -29,8 +32,9 @@ class PortalCheckerTest {
     private final Workload workload = new Workload(1, 1, 1, 0, 60, Set.of(), Duration.ofSeconds(1));
     private final Facts facts = new Facts(workload);
 
-    @Test
-    void onlyAnAnswerOfItsOwnPositionPasses() throws SQLException, IOException {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void onlyAnAnswerOfItsOwnPositionPasses(boolean asLarge) throws SQLException, IOException {
         var commits = new TestLedger();
         commits.add(20, AMEND, SHIPMENT, Status.DELAYED, 5);
         commits.add(10, AMEND, SHIPMENT, Status.CUSTOMS, 7);
@@ -48,13 +52,42 @@ class PortalCheckerTest {
                 answer("lost", 29));
         List<String> violations = new CopyOnWriteArrayList<>();
 
-        assertThat(new PortalChecker(workload, facts, commits.ledger, violations::add)
-                        .check(answers, facts.startShipments()))
-                .isEqualTo(answers);
+        var checker = new PortalChecker(workload, facts, commits.ledger, violations::add);
+        List<Reach> reaches =
+                answers.stream().map(answer -> Reach.of(answer).orElseThrow()).toList();
+
+        assertThat(
+                        asLarge
+                                ? checker.checkLarge(reaches, facts.startShipments())
+                                : checker.check(answers, facts.startShipments()))
+                .containsExactlyInAnyOrderElementsOf(answers);
 
         assertThat(violations)
                 .map(violation -> violation.substring(0, violation.indexOf(' ')))
                 .containsExactlyInAnyOrder("early", "stale", "doubled", "uncommitted", "lost");
+    }
+
+    @Test
+    void anAnalysisReachesAsFarAsItsLongestWindow() {
+        String since = "booked_at > '1970-01-01T01:00:00Z'::timestamptz - interval ";
+
+        assertThat(reachOf("shipments WHERE " + since + "'5 minutes' OR " + since + "'59 minutes'"))
+                .map(Reach::changedSince)
+                .contains(60_000_000L);
+        assertThat(reachOf("shipments WHERE " + since + "'5 minutes' OR " + since + "'2 hours'"))
+                .isEmpty();
+        assertThat(reachOf("shipments, line_items WHERE " + since + "'5 minutes'"))
+                .isEmpty();
+        assertThat(reachOf("shipments, depot_events WHERE " + since + "'5 minutes'"))
+                .isEmpty();
+        assertThat(reachOf("shipments")).isEmpty();
+    }
+
+    private static Optional<Reach> reachOf(String rows) {
+        String sql = "SELECT count(*) FROM " + rows;
+        return Reach.of(new Answer(
+                new Request(new Template("analysis", true, false, sql), sql, 0, 0),
+                new Reply.Rows(List.of(), OptionalLong.of(1))));
     }
 
     private Answer answer(String name, long position, Status... rows) {
