@@ -10,6 +10,7 @@ import io.tidewater.scan.snapshot.MirrorSnapshot;
 import io.tidewater.scan.snapshot.Snapshot;
 import io.tidewater.scan.snapshot.Stamp;
 import io.tidewater.scan.split.Split;
+import io.tidewater.scan.split.TableParts;
 import io.tidewater.table.schema.Attributes;
 import io.tidewater.table.schema.TableSchema;
 import io.tidewater.table.source.SourceMark;
@@ -94,6 +95,11 @@ record GuardedSnapshot(MirrorSnapshot snapshot, Map<Integer, String> staleSource
     @Override
     public Optional<ScanSizes> sizes(List<ScanRequest> requests, Cancellation cancellation) {
         return snapshot.sizes(requests, cancellation.and(guard));
+    }
+
+    @Override
+    public Snapshot beside(List<TableParts> others) {
+        return new GuardedSnapshot(snapshot.beside(others), staleSources, guard);
     }
 
     @Override

@@ -2,6 +2,7 @@ package io.tidewater.scan.snapshot;
 
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Maps;
 import com.google.common.collect.Streams;
 import io.tidewater.base.Position;
 import io.tidewater.scan.Cancellation;
@@ -66,9 +67,12 @@ public final class MirrorSnapshot implements Snapshot, TablesAtBatch {
     private final long batch;
     private final Watermark watermark;
     private final Schemas schemas;
-    private final Map<Integer, TableParts> tables = new ConcurrentHashMap<>();
+    private final Map<Integer, TableParts> tables;
+
+    /** See {@link #beside}. */
+    private final Map<Integer, TableParts> others;
     /** The tables that are known to lack no rows and no columns. */
-    private final Set<Integer> whole = ConcurrentHashMap.newKeySet();
+    private final Set<Integer> whole;
 
     private final Supplier<Map<Integer, TableState>> foreseen = Suppliers.memoize(this::foresee);
 
@@ -92,6 +96,27 @@ public final class MirrorSnapshot implements Snapshot, TablesAtBatch {
         this.batch = batch;
         this.watermark = watermark;
         this.schemas = schemas;
+        tables = new ConcurrentHashMap<>();
+        whole = ConcurrentHashMap.newKeySet();
+        others = Map.of();
+    }
+
+    private MirrorSnapshot(MirrorSnapshot same, Map<Integer, TableParts> others) {
+        caches = same.caches;
+        version = same.version;
+        spans = same.spans;
+        batch = same.batch;
+        watermark = same.watermark;
+        schemas = same.schemas;
+        tables = same.tables;
+        whole = same.whole;
+        this.others = others;
+    }
+
+    @Override
+    public MirrorSnapshot beside(List<TableParts> more) {
+        return new MirrorSnapshot(
+                this, Maps.uniqueIndex(more, parts -> parts.table().schema().id()));
     }
 
     @Override
@@ -241,6 +266,10 @@ public final class MirrorSnapshot implements Snapshot, TablesAtBatch {
     }
 
     private TableParts readable(ScanRequest request, Cancellation cancellation) {
+        if (request.tableId() < 0) {
+            caches.of(request.tableId()).noteQuery(parts(request.tableId()));
+            return parts(request.tableId());
+        }
         TableSchema table = whole.contains(request.tableId()) ? schemas.table(request.tableId()) : checked(request);
         if (schemas.copying().contains(table.id())) {
             throw new ReadException(
@@ -274,7 +303,7 @@ public final class MirrorSnapshot implements Snapshot, TablesAtBatch {
 
     @Override
     public TableParts parts(int tableId) {
-        TableParts known = tables.get(tableId);
+        TableParts known = (tableId < 0 ? others : tables).get(tableId);
         return known != null ? known : tables.computeIfAbsent(tableId, this::listTable);
     }
 

@@ -7,6 +7,7 @@ import io.tidewater.scan.Scan;
 import io.tidewater.scan.ScanRequest;
 import io.tidewater.scan.share.ScanSizes;
 import io.tidewater.scan.split.Split;
+import io.tidewater.scan.split.TableParts;
 import io.tidewater.table.metalog.Watermark;
 import io.tidewater.table.schema.Attributes;
 import io.tidewater.table.schema.TableSchema;
@@ -87,6 +88,11 @@ public interface Snapshot {
      * @throws ReadException here or from a cursor, if the snapshot has expired or a file cannot be read
      */
     List<Scan> scan(List<ScanRequest> requests, Cancellation cancellation);
+
+    /** The same snapshot, whose {@link #scan} and {@link #contents} also know some tables that no log holds. See {@link TableParts#of}. */
+    default Snapshot beside(List<TableParts> others) {
+        throw new UnsupportedOperationException("This snapshot reads no files");
+    }
 
     /** For requests that read no feed. It may fetch the directories of indexes. Empty if it has no statistics. */
     default Optional<ScanSizes> sizes(List<ScanRequest> requests, Cancellation cancellation) {

@@ -3,6 +3,9 @@ package io.tidewater.scan.split;
 import io.tidewater.base.Position;
 import io.tidewater.scan.ScanCounts;
 import io.tidewater.scan.split.Predicate.Within;
+import io.tidewater.table.parquet.DataFile;
+import io.tidewater.table.schema.TableSchema;
+import io.tidewater.table.state.Deletes;
 import io.tidewater.table.state.TableState;
 import java.util.ArrayList;
 import java.util.List;
@@ -25,6 +28,22 @@ public record TableParts(
         KeySieve pendingSieve) {
     public TableParts(TableAt table, PartTree settled, List<? extends Part> pending, Optional<TableState> version) {
         this(table, settled, pending, version, new KeySieve());
+    }
+
+    /**
+     * A table that is nothing but these files. None of them counts as recent.
+     *
+     * @param schema its id is negative, as no mirrored table's is
+     */
+    public static TableParts of(TableSchema schema, List<DataFile> files) {
+        List<Part> parts = files.stream()
+                .<Part>map(file -> new Part.Target(file, Deletes.NONE, -1))
+                .toList();
+        return new TableParts(
+                new TableAt(schema, false, 0, true, 0, List.of()),
+                PartTree.EMPTY.next(parts),
+                List.of(),
+                Optional.empty());
     }
 
     public List<Part> all() {

@@ -109,6 +109,7 @@ public final class TableCache {
     private Recent targets = new Recent();
     private Recent feeds = new Recent();
     private volatile @Nullable PendingKeys pendingKeys;
+    private volatile PartTree lastRead = PartTree.EMPTY;
     private volatile long lookedUpNanos;
     private volatile long usedNanos;
     private volatile long leastRecency;
@@ -167,6 +168,16 @@ public final class TableCache {
 
     public void noteQuery() {
         usedNanos = storage.environment().nanoTime();
+    }
+
+    /** For a table that no log holds, whose current files only its queries can tell. */
+    public void noteQuery(TableParts read) {
+        noteQuery();
+        lastRead = read.settled();
+    }
+
+    List<Part> lastRead() {
+        return lastRead.matching(_ -> true);
     }
 
     public boolean isInUse() {

@@ -101,7 +101,7 @@ public final class TableCaches {
             if (exists.test(id)) {
                 table.sweep(current.apply(id));
             } else if (table.isInUse()) {
-                table.sweep(List.of());
+                table.sweep(table.lastRead());
             } else {
                 tables.remove(id);
                 table.release();
