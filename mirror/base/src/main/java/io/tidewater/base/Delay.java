@@ -6,9 +6,11 @@ import java.util.Locale;
 public enum Delay {
     /** Finding its position, and confirming that. */
     POSITION,
+    /** Waiting for another node to reach that position. */
+    CATCHING_UP,
     /** Waiting for a place. */
     ADMISSION,
-    /** Waiting for the node that owns its tenant, or those that compute its parts. */
+    /** The way to another node and back, or the wait for one that gave no rows. What that node reports counts under the other causes. */
     OWNER,
     /** Waiting for what is being fetched, for it or for another query. */
     STORE,

@@ -59,13 +59,13 @@ final class SystemEnvironment implements Environment {
     }
 
     private static Executor forTasks(Executor threads) {
-        return task -> threads.execute(() -> {
+        return task -> threads.execute(Bill.passOn(() -> {
             try {
                 task.run();
             } catch (RuntimeException | Error e) {
                 Threads.taskFailed(Thread.currentThread(), e);
             }
-        });
+        }));
     }
 
     @Override

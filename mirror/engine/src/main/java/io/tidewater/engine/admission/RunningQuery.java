@@ -1,5 +1,6 @@
 package io.tidewater.engine.admission;
 
+import io.tidewater.base.Bill;
 import io.tidewater.base.Delay;
 import io.tidewater.base.Environment;
 import io.tidewater.base.MemoryAccount;
@@ -82,6 +83,8 @@ public final class RunningQuery implements Cancellation {
     /** What a small query may take while its code is not yet compiled. */
     private static final long COLD_SMALL_NANOS = Duration.ofMillis(20).toNanos();
 
+    private static final long NO_LIMIT_NANOS = Long.MAX_VALUE / 4;
+
     private static final int DELAYS = Delay.values().length;
     private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
@@ -93,6 +96,10 @@ public final class RunningQuery implements Cancellation {
     private volatile @Nullable Admission admission;
     private volatile long arrivalNanos;
     private final Effort effort = new Effort();
+    private final Bill bill;
+    private long deadlineNanos = System.nanoTime() + NO_LIMIT_NANOS;
+    private boolean isWatched;
+    private long nanosOnPeers;
     private final AtomicInteger waitingForCores = new AtomicInteger();
     private volatile Stage stage = Stage.READING;
     private volatile boolean trialOver;
@@ -131,9 +138,44 @@ public final class RunningQuery implements Cancellation {
      * @param traffic that of its connection
      */
     public RunningQuery(Tenant tenant, Traffic traffic, Cancellation client) {
+        this(tenant, traffic, client, new Bill());
+    }
+
+    private RunningQuery(Tenant tenant, Traffic traffic, Cancellation client, Bill bill) {
+        this.bill = bill;
         this.traffic = traffic;
         this.tenant = tenant;
         this.client = client;
+    }
+
+    /** Work for the same statement, which takes turns of its own. */
+    public RunningQuery part(Cancellation needless) {
+        var part = new RunningQuery(tenant, Traffic.COSTLY, and(needless), bill);
+        part.deadlineNanos = deadlineNanos;
+        return part;
+    }
+
+    public Bill bill() {
+        return bill;
+    }
+
+    /** Says when its client's time-out will cancel it. To be called before it runs. */
+    public void mustEndWithin(long nanos) {
+        deadlineNanos = System.nanoTime() + Math.min(nanos, NO_LIMIT_NANOS);
+    }
+
+    public long nanosLeft() {
+        return deadlineNanos - System.nanoTime();
+    }
+
+    /** Begins to find out what it waits for, here and on the nodes that it calls. */
+    public Delays.Watch watch() {
+        isWatched = true;
+        return new Delays.Watch();
+    }
+
+    public boolean isWatched() {
+        return isWatched;
     }
 
     public Tenant tenant() {
@@ -153,7 +195,7 @@ public final class RunningQuery implements Cancellation {
         }
         try (var stint = new Stint(joined.scheduler, new Seat(tenant, arrivalNanos), effort)) {
             awaitCore(stint);
-            return task.get();
+            return bill.charge(task);
         }
     }
 
@@ -294,12 +336,25 @@ public final class RunningQuery implements Cancellation {
     /** Counts what another node has done for it as its own. */
     public void noteWorkOfOwner(long nanos, boolean small) {
         long total = nanosElsewhere() + nanos;
+        nanosOnPeers += nanos;
         timeElsewhere = () -> total;
         provedSmall = small;
     }
 
-    /** Of the delays that it times itself: for admission, an owner and the store. Waits on several threads add up. */
-    public long nanosWaited(Delay delay) {
+    /** Says what a wait for another node was spent on there. */
+    public void noteDelaysOfOwner(Delays there) {
+        for (Delay cause : Delay.values()) {
+            noteDelay(cause, there.nanos(cause));
+        }
+        noteDelay(Delay.OWNER, -there.totalNanos());
+    }
+
+    public void noteDelay(Delay cause, long nanos) {
+        waited.addAndGet(cause.ordinal(), nanos);
+    }
+
+    /** Of the delays that it times itself, or is told of. Waits on several threads add up. */
+    long nanosWaited(Delay delay) {
         return waited.get(delay.ordinal());
     }
 
@@ -313,7 +368,7 @@ public final class RunningQuery implements Cancellation {
     }
 
     private void noteWait(Delay delay, long startNanos) {
-        waited.addAndGet(delay.ordinal(), System.nanoTime() - startNanos);
+        noteDelay(delay, System.nanoTime() - startNanos);
     }
 
     private void awaitCore(Stint stint) {
@@ -379,8 +434,17 @@ public final class RunningQuery implements Cancellation {
         }
     }
 
-    /** Does a task that computes on other threads or in another process, where only its time can be measured. */
+    /** Does a task that computes in another process, where only its time can be measured. */
     public <T extends @Nullable Object> T elsewhere(Supplier<T> task) {
+        long start = System.nanoTime();
+        try {
+            return byClock(task);
+        } finally {
+            bill.addWork(System.nanoTime() - start);
+        }
+    }
+
+    private <T extends @Nullable Object> T byClock(Supplier<T> task) {
         long before = nanosElsewhere();
         long start = System.nanoTime();
         timeElsewhere = () -> before + System.nanoTime() - start;
@@ -394,7 +458,7 @@ public final class RunningQuery implements Cancellation {
 
     /** Counts the tasks that these threads are given as its own work. Each queues for a core, and waits for it when it first gives way. */
     public Executor helpedBy(Executor threads) {
-        return task -> threads.execute(() -> helpers.run(() -> help(task)));
+        return task -> threads.execute(() -> helpers.run(() -> help(bill.charging(task))));
     }
 
     private void help(Runnable task) {
@@ -409,6 +473,11 @@ public final class RunningQuery implements Cancellation {
     /** The part of {@link #workNanos} that any thread may ask for, and that grows while a heavy query runs. */
     public long nanosElsewhere() {
         return timeElsewhere.getAsLong();
+    }
+
+    /** The part of {@link #workNanos} that is not a wait for another node. */
+    public long workNanosHere() {
+        return workNanos() - nanosOnPeers;
     }
 
     /** A clock for the query's own thread, which stands still while it waits for a place, a core or the store. */
@@ -520,7 +589,7 @@ public final class RunningQuery implements Cancellation {
     public <T> T whileSpread(Supplier<T> parts) {
         stage = Stage.SPREAD;
         try {
-            return waiting(Delay.OWNER, () -> elsewhere(parts));
+            return waiting(Delay.OWNER, () -> byClock(parts));
         } finally {
             stage = Stage.READING;
         }

@@ -53,6 +53,9 @@ public interface Client {
      */
     Runnable keep(String what, long bytes);
 
+    /** How long {@code statement_timeout} leaves the running statement, or the largest value. */
+    long nanosUntilTimeout();
+
     /** Throws 57014 if the running statement was cancelled or has outlasted {@code statement_timeout}. */
     void checkCancelled();
 

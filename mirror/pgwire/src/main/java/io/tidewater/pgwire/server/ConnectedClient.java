@@ -192,6 +192,12 @@ final class ConnectedClient implements Client {
     }
 
     @Override
+    public long nanosUntilTimeout() {
+        long deadline = deadlineNanos;
+        return deadline == NO_DEADLINE ? Long.MAX_VALUE : deadline - System.nanoTime();
+    }
+
+    @Override
     public void checkCancelled() {
         String reason = cancelReason;
         if (reason != null) {

@@ -1,6 +1,7 @@
 package io.tidewater.query.activity;
 
 import com.google.common.base.Suppliers;
+import io.tidewater.base.Bill;
 import io.tidewater.base.ClusterConfig;
 import io.tidewater.base.ClusterTls;
 import io.tidewater.base.Json;
@@ -76,6 +77,13 @@ public final class Activity {
         return new StatementRun(costs, context.environment(), logs, client, statement);
     }
 
+    /** Counts what this node has done for another's statement, however that ends. */
+    public void noteWorkForPeer(String user, String database, StatementForm form, Bill bill) {
+        costs.add(
+                new StatementCosts.Key(user, database, form),
+                new StatementCosts.Cost(0, 0, 0, 0, Long.MAX_VALUE, 0, bill.totals()));
+    }
+
     public void answerPeers(PeerPort port) {
         port.offer(GREETING, (in, out) -> {
             try (out) {
@@ -124,6 +132,7 @@ public final class Activity {
         for (Reply reply : askAll(viewer, Verb.LIST_COSTS, 0)) {
             reply.costs().forEach(line -> all.merge(line.key(), line.cost(), StatementCosts.Cost::plus));
         }
+        all.values().removeIf(cost -> cost.calls() == 0);
         all.forEach((key, cost) -> out.add()
                 .with("user_name", key.user())
                 .with("database", key.database())
@@ -136,7 +145,9 @@ public final class Activity {
                 .with("min_exec_time", cost.leastNanos() / NANOS_PER_MILLI)
                 .with("max_exec_time", cost.mostNanos() / NANOS_PER_MILLI)
                 .with("mean_exec_time", cost.nanos() / NANOS_PER_MILLI / cost.calls())
-                .with("total_work_time", cost.workNanos() / NANOS_PER_MILLI));
+                .with("total_work_time", cost.bill().workNanos() / NANOS_PER_MILLI)
+                .with("scanned_rows", cost.bill().rows())
+                .with("fetched_bytes", cost.bill().fetchedBytes()));
     }
 
     public void resetCosts(Client sender) {

@@ -2,6 +2,7 @@ package io.tidewater.query.activity;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import io.tidewater.base.Bill;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicReference;
@@ -13,7 +14,7 @@ final class StatementCosts {
     record Key(String user, String database, StatementForm form) {}
 
     /** The totals of some runs. Those that failed count too, since a time-out is the dearest of all. */
-    record Cost(long calls, long errors, long rows, long nanos, long leastNanos, long mostNanos, long workNanos) {
+    record Cost(long calls, long errors, long rows, long nanos, long leastNanos, long mostNanos, Bill.Totals bill) {
         Cost plus(Cost other) {
             return new Cost(
                     calls + other.calls,
@@ -22,7 +23,7 @@ final class StatementCosts {
                     nanos + other.nanos,
                     Math.min(leastNanos, other.leastNanos),
                     Math.max(mostNanos, other.mostNanos),
-                    workNanos + other.workNanos);
+                    bill.plus(other.bill));
         }
     }
 

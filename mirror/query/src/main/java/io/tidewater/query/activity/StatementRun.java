@@ -1,6 +1,7 @@
 package io.tidewater.query.activity;
 
 import com.google.common.base.Ascii;
+import io.tidewater.base.Bill;
 import io.tidewater.base.Environment;
 import io.tidewater.base.Json;
 import io.tidewater.engine.Tenant;
@@ -42,7 +43,7 @@ public final class StatementRun {
     private final List<@Nullable String> parameters = new ArrayList<>();
     private Tenant tenant;
     private @Nullable StatementForm form;
-    private long workNanos;
+    private Bill bill = new Bill();
     private @Nullable SqlState error;
     private boolean ended;
 
@@ -57,9 +58,10 @@ public final class StatementRun {
     }
 
     /** A statement that fails before this is only logged. */
-    public void runs(StatementForm translated, Tenant asker, Values values) {
+    public void runs(StatementForm translated, Tenant asker, Bill charged, Values values) {
         form = translated;
         tenant = asker;
+        bill = charged;
         for (int i = 0; logs && i < values.size(); i++) {
             try {
                 String text = values.text(i);
@@ -69,10 +71,6 @@ public final class StatementRun {
                 parameters.add("(malformed)");
             }
         }
-    }
-
-    public void worked(long nanos) {
-        workNanos += nanos;
     }
 
     public void failed(RuntimeException failure) {
@@ -89,7 +87,7 @@ public final class StatementRun {
         if (form != null) {
             costs.add(
                     new StatementCosts.Key(client.user(), client.database(), form),
-                    new StatementCosts.Cost(1, error == null ? 0 : 1, rows, nanos, nanos, nanos, workNanos));
+                    new StatementCosts.Cost(1, error == null ? 0 : 1, rows, nanos, nanos, nanos, bill.totals()));
         }
         if (logs) {
             LOG.info(Json.text(new Logged(

@@ -4,6 +4,7 @@ import static io.tidewater.pgsql.lexer.Quoting.literal;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 
+import io.tidewater.base.Bill;
 import io.tidewater.base.Json;
 import io.tidewater.companion.CompanionSession;
 import io.tidewater.companion.Spool;
@@ -179,7 +180,7 @@ public final class CompanionStatements {
     private CompanionRows execute(
             String statement, CompanionSession.Request request, Values values, @Nullable Spool input) {
         StatementRun record = shared.activity().begin(client, statement);
-        record.runs(StatementForm.of(statement), runner.tenants().withoutPlan(), values);
+        record.runs(StatementForm.of(statement), runner.tenants().withoutPlan(), new Bill(), values);
         try {
             List<@Nullable String> texts = new ArrayList<>();
             for (int i = 0; i < request.parameterTypes().size(); i++) {

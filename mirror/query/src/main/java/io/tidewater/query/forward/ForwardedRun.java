@@ -19,6 +19,8 @@ import java.util.Optional;
  * @param access the record that the definition names, if the owner may lack it
  * @param mayMove whether the read can still take a newer position
  * @param account whose share of the owner's places it takes
+ * @param nanosLeft until its time-out
+ * @param isWatched whether the reply is to say what it waited for
  * @param settings the session's values of those that choose routes
  */
 record ForwardedRun(
@@ -29,6 +31,8 @@ record ForwardedRun(
         boolean mayMove,
         Tenant account,
         Traffic traffic,
+        long nanosLeft,
+        boolean isWatched,
         Map<String, String> settings,
         RunInputs inputs) {
     byte[] encode() {
@@ -45,6 +49,8 @@ record ForwardedRun(
         out.writeString(account.user());
         write(out, account.settings());
         out.writeString(traffic.name());
+        out.writeLong(nanosLeft);
+        out.writeBoolean(isWatched);
         write(out, settings);
         inputs.writeTo(out);
         return out.toByteArray();
@@ -60,6 +66,8 @@ record ForwardedRun(
                 in.readBoolean(),
                 new Tenant(in.readString(), readMap(in)),
                 Traffic.valueOf(in.readString()),
+                in.readLong(),
+                in.readBoolean(),
                 readMap(in),
                 RunInputs.readFrom(in));
     }

@@ -14,6 +14,7 @@ import io.tidewater.base.peer.QueryPeer;
 import io.tidewater.base.peer.QueryPeers;
 import io.tidewater.dialect.Execution;
 import io.tidewater.engine.QueryEngine;
+import io.tidewater.engine.admission.Delays;
 import io.tidewater.engine.admission.RunningQuery;
 import io.tidewater.engine.admission.Traffic;
 import io.tidewater.engine.result.Answer;
@@ -165,9 +166,10 @@ public final class Forwarder {
         OwnerCalls.Request request = (node, whole) -> request(run, to.inputs, node, whole);
         OwnerReply reply = running.whileForwarded(() -> calls.ask(to.owner, to.tenant, request, running));
         return switch (reply) {
-            case OwnerReply.Rows(var rows, long workNanos, boolean small) -> {
+            case OwnerReply.Rows(var rows, long workNanos, boolean small, Delays delays) -> {
                 answered.increment();
                 running.noteWorkOfOwner(workNanos, small);
+                running.noteDelaysOfOwner(delays);
                 yield Optional.of(engine.open(rows, running));
             }
             case OwnerReply.Folded _ -> throw new IllegalStateException("An owner has sent a state");
@@ -203,6 +205,8 @@ public final class Forwarder {
                         run.mayMove(),
                         query.running().tenant(),
                         query.running().traffic(),
+                        query.running().nanosLeft(),
+                        query.running().isWatched(),
                         changedRouteSettings(query.scope()),
                         inputs)
                 .encode();

@@ -92,8 +92,14 @@ public final class PeerPlans {
                     run.mayMove(),
                     run.account(),
                     run.traffic(),
+                    run.nanosLeft(),
+                    run.isWatched(),
                     run.settings(),
                     run.inputs());
+        }
+
+        String databaseName() {
+            return definition.database();
         }
 
         Database database() {

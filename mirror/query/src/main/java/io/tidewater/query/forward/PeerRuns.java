@@ -7,12 +7,14 @@ import com.github.benmanes.caffeine.cache.LoadingCache;
 import com.google.common.base.Ascii;
 import io.micrometer.core.instrument.Counter;
 import io.tidewater.base.ClusterConfig;
+import io.tidewater.base.Delay;
 import io.tidewater.base.Environment;
 import io.tidewater.base.NodeContext;
 import io.tidewater.base.Work;
 import io.tidewater.base.peer.IncomingCall;
 import io.tidewater.dialect.Relation;
 import io.tidewater.engine.QueryEngine;
+import io.tidewater.engine.admission.Delays;
 import io.tidewater.engine.admission.RunningQuery;
 import io.tidewater.engine.result.Answer;
 import io.tidewater.engine.result.HeldRows;
@@ -21,6 +23,7 @@ import io.tidewater.follow.Mirror;
 import io.tidewater.pgsql.PgException;
 import io.tidewater.pgsql.SqlState;
 import io.tidewater.pgsql.settings.SessionSettings;
+import io.tidewater.query.activity.Activity;
 import io.tidewater.query.owner.OwnerReply;
 import io.tidewater.query.owner.OwnerReply.Declined;
 import io.tidewater.query.plan.BoundQuery;
@@ -41,7 +44,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -65,12 +67,14 @@ public final class PeerRuns {
     private final Mirror mirror;
     private final Router router;
     private final PeerPlans plans;
+    private final Activity activity;
     private final Environment environment;
     private final Counter runs;
     /** Nothing changes these, so threads can share them. */
     private final LoadingCache<Map<String, String>, SessionSettings> settings;
 
-    public PeerRuns(NodeContext context, Mirror mirror, Router router, PeerPlans plans) {
+    public PeerRuns(NodeContext context, Mirror mirror, Router router, PeerPlans plans, Activity activity) {
+        this.activity = activity;
         this.mirror = mirror;
         this.router = router;
         this.plans = plans;
@@ -125,16 +129,36 @@ public final class PeerRuns {
         if (defined == null) {
             return Declined.UNKNOWN_PLAN;
         }
-        Optional<Snapshot> snapshot;
+        var running = new RunningQuery(run.account(), run.traffic(), caller);
+        running.mustEndWithin(run.nanosLeft());
+        long start = environment.nanoTime();
+        Delays.Watch watch = run.isWatched() ? running.watch() : null;
+        long workedBefore = watch == null ? 0 : running.workNanosHere();
+        Snapshot snapshot;
         try {
-            snapshot = mirror.at(defined.database(), run.stamp(), caller.and(catchUpLimit()));
+            snapshot = mirror.at(defined.database(), run.stamp(), caller.and(catchUpLimit()))
+                    .orElse(null);
         } catch (ReadException _) {
             return Declined.UNAVAILABLE;
         }
-        var translating = new RunningQuery(run.account(), run.traffic(), caller);
-        return snapshot.flatMap(at -> defined.at(at, translating)
-                        .map(plan -> work.apply(bind(plan, defined, new Scope(run, defined.database(), at), caller))))
-                .orElse(Declined.UNABLE);
+        running.noteDelay(Delay.CATCHING_UP, environment.nanoTime() - start);
+        QueryPlan plan = snapshot == null
+                ? null
+                : defined.at(snapshot, new RunningQuery(run.account(), run.traffic(), caller))
+                        .orElse(null);
+        if (snapshot == null || plan == null) {
+            return Declined.UNABLE;
+        }
+        var scope = new Scope(run, defined.database(), snapshot);
+        try {
+            OwnerReply reply = running.bill().charge(() -> work.apply(bind(plan, defined, scope, running)));
+            return watch == null
+                    ? reply
+                    : reply.after(
+                            watch.end(running, environment.nanoTime() - start, running.workNanosHere() - workedBefore));
+        } finally {
+            activity.noteWorkForPeer(run.account().user(), defined.databaseName(), plan.form(), running.bill());
+        }
     }
 
     private Cancellation catchUpLimit() {
@@ -146,9 +170,9 @@ public final class PeerRuns {
         };
     }
 
-    private static BoundQuery bind(QueryPlan plan, PeerPlans.Defined defined, Scope scope, Cancellation caller) {
+    private static BoundQuery bind(QueryPlan plan, PeerPlans.Defined defined, Scope scope, RunningQuery running) {
         ForwardedRun run = scope.run;
-        var query = new BoundQuery(plan, scope, run.inputs(), new RunningQuery(run.account(), run.traffic(), caller));
+        var query = new BoundQuery(plan, scope, run.inputs(), running);
         query.offerToPeers((_, whole) -> (whole ? defined.sentWith(run) : run).encode());
         return query;
     }
@@ -172,7 +196,8 @@ public final class PeerRuns {
             return new OwnerReply.Rows(
                     new HeldRows(answer.types(), batches, (int) bytes),
                     running.workNanos() - before,
-                    running.hasProvedSmall());
+                    running.hasProvedSmall(),
+                    Delays.NONE);
         }
     }
 

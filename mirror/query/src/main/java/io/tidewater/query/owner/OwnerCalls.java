@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * unless the run {@linkplain Owners#mustStay must stay}, if it is late. The first answer counts, and the other call is cancelled.
  */
 public final class OwnerCalls {
-    static final CallKind RUN = new CallKind(1, CallKind.Traffic.BRIEF);
+    static final CallKind RUN = new CallKind(4, CallKind.Traffic.BRIEF);
 
     private static final Duration CHECK_INTERVAL = Duration.ofMillis(10);
 

@@ -1,6 +1,8 @@
 package io.tidewater.query.owner;
 
 import com.google.common.base.Strings;
+import io.tidewater.base.Delay;
+import io.tidewater.engine.admission.Delays;
 import io.tidewater.engine.result.HeldRows;
 import io.tidewater.pgsql.PgException;
 import io.tidewater.pgsql.SqlState;
@@ -10,10 +12,14 @@ import io.tidewater.table.codec.ByteOutput;
 /** What a node answers to a run that it was asked to do. */
 public sealed interface OwnerReply {
     /** @param small see {@link io.tidewater.engine.admission.RecentQueries} */
-    record Rows(HeldRows rows, long workNanos, boolean small) implements OwnerReply {}
+    record Rows(HeldRows rows, long workNanos, boolean small, Delays delays) implements OwnerReply {}
 
     /** The state of a step, for its share of a spread run. */
-    record Folded(byte[] state, long workNanos) implements OwnerReply {}
+    record Folded(byte[] state, long workNanos, Delays delays) implements OwnerReply {
+        public Folded(byte[] state, long workNanos) {
+            this(state, workNanos, Delays.NONE);
+        }
+    }
 
     /** An error that the asking node would meet too, or a refusal for overload. */
     record Failure(PgException error) implements OwnerReply {}
@@ -31,19 +37,30 @@ public sealed interface OwnerReply {
         UNABLE
     }
 
+    /** With what the run waited for, if it has a result. */
+    default OwnerReply after(Delays delays) {
+        return switch (this) {
+            case Rows rows -> new Rows(rows.rows, rows.workNanos, rows.small, delays);
+            case Folded share -> new Folded(share.state, share.workNanos, delays);
+            case Failure _, Declined _ -> this;
+        };
+    }
+
     default byte[] encode() {
         var out = new ByteOutput();
         out.writeBoolean(this instanceof Rows || this instanceof Folded);
         out.writeBoolean(this instanceof Failure || this instanceof Folded);
         switch (this) {
-            case Folded(byte[] state, long workNanos) -> {
+            case Folded(byte[] state, long workNanos, Delays delays) -> {
                 out.writeSized(state);
                 out.writeZigZag(workNanos);
+                write(out, delays);
             }
-            case Rows(HeldRows rows, long workNanos, boolean small) -> {
+            case Rows(HeldRows rows, long workNanos, boolean small, Delays delays) -> {
                 RowsCodec.write(out, rows);
                 out.writeZigZag(workNanos);
                 out.writeBoolean(small);
+                write(out, delays);
             }
             case Failure(PgException error) -> {
                 out.writeString(error.state().name());
@@ -63,10 +80,20 @@ public sealed interface OwnerReply {
         boolean failure = in.readBoolean();
         if (rows) {
             return failure
-                    ? new Folded(in.readSized(), in.readZigZag())
-                    : new Rows(RowsCodec.read(in), in.readZigZag(), in.readBoolean());
+                    ? new Folded(in.readSized(), in.readZigZag(), readDelays(in))
+                    : new Rows(RowsCodec.read(in), in.readZigZag(), in.readBoolean(), readDelays(in));
         }
         return failure ? new Failure(readError(in)) : Declined.valueOf(in.readString());
+    }
+
+    private static void write(ByteOutput out, Delays delays) {
+        for (Delay cause : Delay.values()) {
+            out.writeVarLong(delays.nanos(cause));
+        }
+    }
+
+    private static Delays readDelays(ByteInput in) {
+        return Delays.of(_ -> in.readVarLong());
     }
 
     private static PgException readError(ByteInput in) {

@@ -68,8 +68,13 @@ public final class QueryBackend implements Backend, AutoCloseable {
         var router = new Router(context, engine, maintained, new Spreading(context, engine, peers));
         var translations = new Translations(context.metrics());
         var division = new Division(context, () -> mirror.latest(Database.LIVE));
+        var activity = new Activity(context, peers);
         var runs = new PeerRuns(
-                context, mirror, router, new PeerPlans(engine, translations, users.access(), users.views()::current));
+                context,
+                mirror,
+                router,
+                new PeerPlans(engine, translations, users.access(), users.views()::current),
+                activity);
         asOwner = new ThisNode(context.self().name(), runs::answer, engine::queued, sessionThreads(), peers);
         asOwner.offer(peers, Spreading.SHARE, runs::answerShare);
         var owners = new Owners(asOwner, peers, context.environment());
@@ -88,7 +93,7 @@ public final class QueryBackend implements Backend, AutoCloseable {
                 peers,
                 status,
                 translations,
-                new Activity(context, peers),
+                activity,
                 new Workload(context.environment()),
                 new QueryMeters(context.environment(), context.metrics()));
         context.metrics().watch("connections", shared.activity().sessions()::count);

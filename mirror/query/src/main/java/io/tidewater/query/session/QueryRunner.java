@@ -16,7 +16,6 @@ import io.tidewater.engine.QueryEngine;
 import io.tidewater.engine.Tenant;
 import io.tidewater.engine.admission.RecentQueries;
 import io.tidewater.engine.admission.RunningQuery;
-import io.tidewater.engine.admission.Traffic;
 import io.tidewater.engine.result.Answer;
 import io.tidewater.engine.result.AnswerRows;
 import io.tidewater.follow.Database;
@@ -371,11 +370,12 @@ public final class QueryRunner implements AutoCloseable {
         long startNanos = environment.nanoTime();
         QueryPlan expected = query.reading().translated().plan();
         Tenant tenant = tenants.of(expected);
-        record.runs(expected.form(), tenant, parameters);
         var running = new RunningQuery(tenant, recent.traffic(), () -> {
             reads.checkWanted();
             reads.checkAge(startNanos);
         });
+        running.mustEndWithin(client.nanosUntilTimeout());
+        record.runs(expected.form(), tenant, running.bill(), parameters);
         if (lastTurn != null) {
             running.follow(lastTurn);
             lastTurn = null;
@@ -449,13 +449,15 @@ public final class QueryRunner implements AutoCloseable {
             plan.noteRun(environment.nanoTime() - workNanos);
             return result;
         });
-        SlowestQueries.Watch watch = shared.meters().slowest().begin();
+        SlowestQueries.Watch watch = shared.meters().slowest().begin(running);
         Function<@Nullable Snapshot, T> timed = snapshot -> watch.positioned(() -> work.apply(snapshot));
-        long workedBefore = running.workNanos();
         try {
             admitArrays(parameters);
-            T result = query.readsOnlyNodeState() ? withoutRead(query, timed, discard) : asRead(query, timed, discard);
-            noteWork(record, watch, running, workedBefore);
+            T result = running.bill()
+                    .charge(() -> query.readsOnlyNodeState()
+                            ? withoutRead(query, timed, discard)
+                            : asRead(query, timed, discard));
+            watch.end();
             if (!expected.translation().scans().isEmpty()) {
                 recent.add(running);
             }
@@ -466,21 +468,12 @@ public final class QueryRunner implements AutoCloseable {
             shared.meters().failed().increment();
             activity.finished();
             RuntimeException failure = e instanceof ReadException unreadable ? Failures.of(unreadable) : e;
-            noteWork(record, watch, running, workedBefore);
+            watch.end();
             record.failed(failure);
             record.end(0);
             throw failure;
         } finally {
             recent.noteBusy(startNanos, environment.nanoTime());
-        }
-    }
-
-    private static void noteWork(
-            StatementRun record, SlowestQueries.Watch watch, RunningQuery running, long workedBefore) {
-        long worked = running.workNanos() - workedBefore;
-        record.worked(worked);
-        if (running.traffic() != Traffic.COSTLY) {
-            watch.end(running, worked);
         }
     }
 

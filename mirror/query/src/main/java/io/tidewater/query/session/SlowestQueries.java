@@ -4,14 +4,12 @@ import io.micrometer.core.instrument.Timer;
 import io.tidewater.base.Delay;
 import io.tidewater.base.Environment;
 import io.tidewater.base.Metrics;
-import io.tidewater.base.Processes;
+import io.tidewater.engine.admission.Delays;
 import io.tidewater.engine.admission.RunningQuery;
-import java.lang.management.GarbageCollectorMXBean;
+import io.tidewater.engine.admission.Traffic;
 import java.time.Duration;
 import java.util.EnumMap;
-import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
@@ -21,12 +19,10 @@ import org.jspecify.annotations.Nullable;
 /** Adds up what the slowest 1% of the last seconds' dashboard queries waited for, whether they were answered or not. */
 public final class SlowestQueries {
     private static final long REFRESH_NANOS = Duration.ofSeconds(1).toNanos();
-    private static final List<GarbageCollectorMXBean> COLLECTORS = Processes.pausingCollectors();
 
     /** A timer rounds its percentiles up, and queries that time out all take the same time. */
     private static final double ROUNDING = 0.95;
 
-    /** Asking the kernel takes about 10 µs, so a busy node watches a sample. */
     private static final double MOST_WATCHED_PER_SECOND = 300;
 
     private final Environment environment;
@@ -51,10 +47,18 @@ public final class SlowestQueries {
     /** One query's times. Only its own thread uses it. */
     final class Watch {
         private final long startNanos = environment.nanoTime();
-        private final boolean isSampled = environment.random().nextDouble() < watchedShare;
-        private final long pausedBefore = isSampled ? pausedNanos() : 0;
-        private final long withoutCoreBefore = isSampled ? Processes.nanosWithoutCore() : 0;
+        private final RunningQuery query;
+        private final Delays.@Nullable Watch sample;
+        private final long workedBefore;
         private long positionedNanos;
+
+        private Watch(RunningQuery query) {
+            this.query = query;
+            sample = query.traffic() != Traffic.COSTLY && environment.random().nextDouble() < watchedShare
+                    ? query.watch()
+                    : null;
+            workedBefore = sample == null ? 0 : query.workNanosHere();
+        }
 
         /** Does work for which the query has its position. */
         <T extends @Nullable Object> T positioned(Supplier<T> work) {
@@ -66,31 +70,19 @@ public final class SlowestQueries {
             }
         }
 
-        /** A pause or an owner's work falls within other waits, so each cause gets no more than the earlier ones leave. */
-        void end(RunningQuery query, long workedNanos) {
+        void end() {
             long now = environment.nanoTime();
             long total = now - startNanos;
-            if (isAmongSlowest(total, now) && isSampled) {
-                long left = total;
-                for (Delay delay : Delay.values()) {
-                    long measured = switch (delay) {
-                        case POSITION -> total - positionedNanos;
-                        case ADMISSION, OWNER, STORE -> query.nanosWaited(delay);
-                        case COMPUTING -> workedNanos;
-                        case PAUSE -> pausedNanos() - pausedBefore;
-                        case CORE -> Processes.nanosWithoutCore() - withoutCoreBefore;
-                        case DISK_OR_LOCK -> left;
-                    };
-                    long share = Math.clamp(measured, 0, left);
-                    Objects.requireNonNull(nanos.get(delay)).add(share);
-                    left -= share;
-                }
+            if (query.traffic() != Traffic.COSTLY && isAmongSlowest(total, now) && sample != null) {
+                query.noteDelay(Delay.POSITION, total - positionedNanos);
+                Delays delays = sample.end(query, total, query.workNanosHere() - workedBefore);
+                nanos.forEach((cause, sum) -> sum.add(delays.nanos(cause)));
             }
         }
     }
 
-    Watch begin() {
-        return new Watch();
+    Watch begin(RunningQuery query) {
+        return new Watch(query);
     }
 
     private boolean isAmongSlowest(long total, long now) {
@@ -104,13 +96,5 @@ public final class SlowestQueries {
             leastNanos = ROUNDING * times.takeSnapshot().percentileValues()[0].value(TimeUnit.NANOSECONDS);
         }
         return total >= leastNanos;
-    }
-
-    private static long pausedNanos() {
-        long millis = 0;
-        for (GarbageCollectorMXBean collector : COLLECTORS) {
-            millis += collector.getCollectionTime();
-        }
-        return TimeUnit.MILLISECONDS.toNanos(millis);
     }
 }

@@ -1,6 +1,7 @@
 package io.tidewater.query.spread;
 
 import io.tidewater.base.peer.QueryPeer;
+import io.tidewater.engine.admission.Delays;
 import io.tidewater.engine.admission.RunningQuery;
 import io.tidewater.engine.result.HeldRows;
 import io.tidewater.executor.operator.TooLarge;
@@ -14,6 +15,7 @@ import io.tidewater.scan.share.KeyGrid;
 import io.tidewater.scan.share.ScanSizes;
 import io.tidewater.table.codec.ByteOutput;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -107,6 +109,10 @@ final class SpreadRun {
                 .sum();
         sharesNanos += nanos;
         running.noteWorkOfOwner(nanos, false);
+        outcome.shares().stream()
+                .map(OwnerReply.Folded::delays)
+                .max(Comparator.comparingLong(Delays::totalNanos))
+                .ifPresent(running::noteDelaysOfOwner);
         states.put(step, outcome.shares().stream().map(OwnerReply.Folded::state).toList());
         return outcome.stop();
     }
@@ -150,12 +156,7 @@ final class SpreadRun {
 
         @Override
         public OwnerReply computeHere(long slots, Cancellation needless) {
-            RunningQuery statement = query.running();
-            var part = new RunningQuery(statement.tenant(), () -> {
-                statement.check();
-                needless.check();
-            });
-            return node.fold(plan, query.as(part), whole.of(slots));
+            return node.fold(plan, query.as(query.running().part(needless)), whole.of(slots));
         }
     }
 }

@@ -115,6 +115,11 @@ final class Rehearser implements Client, AutoCloseable {
     }
 
     @Override
+    public long nanosUntilTimeout() {
+        return Long.MAX_VALUE;
+    }
+
+    @Override
     public void checkCancelled() {
         if (cancelled || isOver.getAsBoolean()) {
             throw new PgException(SqlState.QUERY_CANCELED, "the node's warm-up is over");

@@ -97,7 +97,9 @@ CREATE TABLE tidewater.statements (
   min_exec_time float8,
   max_exec_time float8,
   mean_exec_time float8,
-  total_work_time float8
+  total_work_time float8,
+  scanned_rows int8,
+  fetched_bytes int8
 );
 
 CREATE VIEW pg_catalog.pg_stat_statements AS

@@ -9,6 +9,7 @@ import io.tidewater.base.Metrics;
 import io.tidewater.base.peer.QueryPeer;
 import io.tidewater.base.peer.QueryPeer.Health;
 import io.tidewater.base.peer.Standing;
+import io.tidewater.engine.admission.Delays;
 import io.tidewater.engine.result.HeldRows;
 import io.tidewater.scan.index.BucketRanks;
 import io.tidewater.table.schema.Value;
@@ -259,7 +260,8 @@ class OwnersTest {
     }
 
     private void answersAfter(ScriptedPeer node, long millis, long workMillis) {
-        var reply = new OwnerReply.Rows(new HeldRows(List.of(), List.of(), 0), workMillis * 1_000_000, true);
+        var reply =
+                new OwnerReply.Rows(new HeldRows(List.of(), List.of(), 0), workMillis * 1_000_000, true, Delays.NONE);
         node.onCall = call -> {
             due.add(new Due(clock.nanoTime() + millis * 1_000_000, call, reply));
             deliver();

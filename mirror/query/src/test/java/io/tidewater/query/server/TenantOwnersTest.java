@@ -118,6 +118,25 @@ class TenantOwnersTest {
     }
 
     @Test
+    void anOwnerCountsWhatAPeersStatementCostsEvenIfThatFails() throws SQLException {
+        history.advance();
+        String failing = "SELECT id / (id - id) FROM orders WHERE tenant = ?";
+        String scanned =
+                "SELECT scanned_rows FROM tidewater.statements WHERE query LIKE 'SELECT id / %' AND total_work_time > 0";
+        try (Connection session = asker.connect("live");
+                Connection there = owner.connect("live")) {
+            int tenant = foreignTenant(session);
+            assertThat(outcome(there, failing, tenant).getFirst()).startsWith("ERROR 22012");
+            long once = Long.parseLong(rows(there, scanned).getFirst());
+            assertThat(outcome(session, failing, tenant).getFirst()).startsWith("ERROR 22012");
+
+            assertThat(once).isPositive();
+            assertThat(rows(session, scanned)).containsExactly("0");
+            assertThat(Long.parseLong(rows(there, scanned).getFirst())).isGreaterThan(once);
+        }
+    }
+
+    @Test
     void ownersComputeAPastPositionThatAnotherNodeHasShown() throws SQLException {
         try (Connection session = asker.connect("live");
                 Connection first = owner.connect("live")) {

@@ -5,7 +5,10 @@ import static org.assertj.core.api.Assertions.within;
 
 import io.tidewater.base.Delay;
 import io.tidewater.base.Metrics;
+import io.tidewater.engine.Tenant;
+import io.tidewater.engine.admission.Delays;
 import io.tidewater.engine.admission.RunningQuery;
+import io.tidewater.engine.admission.Traffic;
 import io.tidewater.scan.Cancellation;
 import io.tidewater.testkit.SeededEnvironment;
 import java.time.Duration;
@@ -28,19 +31,22 @@ class SlowestQueriesTest {
         double position = seconds(Delay.POSITION);
         assertThat(position).isPositive();
         assertThat(seconds(Delay.COMPUTING)).isCloseTo(position / 3, within(1e-6));
-        assertThat(seconds(Delay.CORE) + seconds(Delay.DISK_OR_LOCK) + seconds(Delay.PAUSE))
+        assertThat(seconds(Delay.OWNER) + seconds(Delay.CORE) + seconds(Delay.DISK_OR_LOCK) + seconds(Delay.PAUSE))
                 .isZero();
     }
 
     private void run(Duration forPosition, Duration computing) {
-        SlowestQueries.Watch watch = slowest.begin();
+        var query = new RunningQuery(Tenant.of("viewer"), Traffic.POOLED, Cancellation.NONE);
+        SlowestQueries.Watch watch = slowest.begin(query);
         clock.sleep(forPosition);
         var _ = watch.positioned(() -> {
             clock.sleep(computing);
             return true;
         });
-        // Helper threads make the work longer than the time that it took.
-        watch.end(new RunningQuery("viewer", Cancellation.NONE), 4 * computing.toNanos());
+        // The owner's helper threads make the work longer than the time that it took.
+        query.noteDelay(Delay.OWNER, computing.toNanos());
+        query.noteDelaysOfOwner(Delays.of(cause -> cause == Delay.COMPUTING ? 4 * computing.toNanos() : 0));
+        watch.end();
     }
 
     private double seconds(Delay delay) {

@@ -1,5 +1,6 @@
 package io.tidewater.scan.cache;
 
+import io.tidewater.base.Bill;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.Executor;
@@ -27,7 +28,7 @@ public final class Errands {
     public boolean offer(Runnable task) {
         synchronized (this) {
             if (threads == maxThreads) {
-                return queued.size() < maxQueued && queued.add(task);
+                return queued.size() < maxQueued && queued.add(Bill.passOn(task));
             }
             threads++;
         }

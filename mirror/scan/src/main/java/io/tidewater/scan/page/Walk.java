@@ -1,5 +1,6 @@
 package io.tidewater.scan.page;
 
+import io.tidewater.base.Bill;
 import io.tidewater.scan.column.Verdict;
 import io.tidewater.scan.index.PageList;
 import io.tidewater.scan.split.Predicate;
@@ -121,6 +122,7 @@ final class Walk {
             int first = unit * Blocks.ROWS;
             block = new TailBlock(search.tail(), first);
             int rows = PageBlock.chooseAll(Math.min(Blocks.ROWS, search.tail().size() - first), buffers.rows);
+            Bill.noteRows(rows);
             count = mask(passing(rows));
         } else if (boundFilter == null || bound.verdict(search.pages().statistics(page)) != Verdict.NONE) {
             open();
@@ -130,6 +132,7 @@ final class Walk {
 
     private void open() {
         PageList pages = search.pages();
+        Bill.noteRows(pages.rows(page));
         BoundsOfPages.Integers labels = pages.directory(page).integerBounds(Labels.LABEL.id());
         hasOneLabel = search.labels().length == 0
                 || (labels != null && labels.least(pages.page(page)) == labels.greatest(pages.page(page)));

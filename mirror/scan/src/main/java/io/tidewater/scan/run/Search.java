@@ -1,6 +1,7 @@
 package io.tidewater.scan.run;
 
 import com.google.common.collect.Sets;
+import io.tidewater.base.Bill;
 import io.tidewater.scan.Cancellation;
 import io.tidewater.scan.ScanCounts;
 import io.tidewater.scan.column.Selection;
@@ -136,6 +137,7 @@ final class Search {
     private synchronized void count(Group group, int passed, int visible, int found) {
         partsRead.add(group.part());
         rowsRead += group.rows();
+        Bill.noteRows(group.rows());
         rowsMasked += passed - visible;
         rowsFound += found;
         if (group.isPassing()) {
