@@ -7,7 +7,10 @@ public enum ChunkForm {
     CODES,
     /** Values of 16 bytes, as the numbers of their first and of their second halves. */
     HALVES,
-    STRINGS;
+    STRINGS,
+
+    /** Numbers that the codes of another column stand for. No chunk is stored in this form. */
+    LOOKED_UP;
 
     /** Added to the form's number if a bit for each row follows. */
     static final int HAS_NULLS = 0x40;

@@ -3,8 +3,12 @@ package io.tidewater.table.page;
 import io.tidewater.table.codec.ByteInput;
 import io.tidewater.table.codec.ByteOutput;
 import io.tidewater.table.codec.Compression;
+import io.tidewater.table.schema.Column;
 import io.tidewater.table.vector.BytesVector;
+import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.IntFunction;
@@ -22,6 +26,9 @@ public final class Dictionaries {
 
     private final Map<Integer, Dictionary> byColumnId = new ConcurrentHashMap<>();
 
+    /** By the ids of their columns. Absent until the first large batch has shown which there are. */
+    private volatile @Nullable Map<Integer, Lookup> lookups;
+
     public static StringTable newTable() {
         return new StringTable(MOST_ENTRIES, MOST_BYTES);
     }
@@ -31,6 +38,33 @@ public final class Dictionaries {
         return known != null ? known : byColumnId.computeIfAbsent(columnId, _ -> new Dictionary(newTable(), null));
     }
 
+    @Nullable
+    Lookup lookupOf(int columnId) {
+        Map<Integer, Lookup> chosen = lookups;
+        return chosen == null ? null : chosen.get(columnId);
+    }
+
+    /** Chooses the lookups by these rows, unless that is done or they are too few. */
+    synchronized void chooseLookups(PageLayout layout, List<ColumnBuffer> columns) {
+        if (lookups == null && columns.getFirst().size() >= Dependencies.LEAST_ROWS) {
+            Map<Integer, Integer> bases = Dependencies.find(layout, columns, this);
+            Map<Integer, Lookup> chosen = new TreeMap<>();
+            for (Column column : layout.columns()) {
+                Integer baseId = bases.get(column.id());
+                if (baseId != null) {
+                    StringTable table =
+                            column.type().isLong() ? null : of(column.id()).table();
+                    chosen.put(column.id(), Lookup.empty(baseId, MOST_ENTRIES, table));
+                }
+            }
+            lookups = chosen;
+        }
+    }
+
+    private Map<Integer, Lookup> lookups() {
+        return Objects.requireNonNullElse(lookups, Map.of());
+    }
+
     /** Whether no page has a code, so that nothing need be stored. */
     public boolean isEmpty() {
         return byColumnId.values().stream().allMatch(each -> each.table().size() == 0);
@@ -38,11 +72,15 @@ public final class Dictionaries {
 
     /** Without the tables that it shares with others. */
     public long retainedBytes() {
-        return byColumnId.values().stream()
-                .mapToLong(each -> each.translation() != null
-                        ? (long) Integer.BYTES * each.translation().length
-                        : each.table().retainedBytes())
+        long lookedUp = lookups().values().stream()
+                .mapToLong(each -> each.values().length)
                 .sum();
+        return Integer.BYTES * lookedUp
+                + byColumnId.values().stream()
+                        .mapToLong(each -> each.translation() != null
+                                ? (long) Integer.BYTES * each.translation().length
+                                : each.table().retainedBytes())
+                        .sum();
     }
 
     public byte[] encode() {
@@ -55,6 +93,10 @@ public final class Dictionaries {
                 plain.writeVarLong(entries.length(code));
             }
             plain.write(entries.data(), 0, entries.offsets()[entries.size()]);
+        });
+        lookups().forEach((columnId, lookup) -> {
+            plain.writeVarLong(columnId);
+            lookup.write(of(lookup.baseId()).table().size(), plain);
         });
         var out = new ByteOutput();
         out.writeVarLong(plain.size());
@@ -89,6 +131,12 @@ public final class Dictionaries {
                 all.byColumnId.put(columnId, dictionary(plain, start, offsets, shared.apply(columnId)));
             }
         }
+        Map<Integer, Lookup> lookups = new HashMap<>();
+        while (in.remaining() > 0) {
+            int columnId = in.readVarInt();
+            lookups.put(columnId, Lookup.read(in, all.byColumnId.get(columnId)));
+        }
+        all.lookups = lookups;
         return all;
     }
 

@@ -1,5 +1,7 @@
 package io.tidewater.table.page;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.hash.Hashing;
 import com.google.common.primitives.ImmutableIntArray;
 import com.google.common.primitives.Ints;
@@ -12,7 +14,10 @@ import io.tidewater.table.schema.Column;
 import io.tidewater.table.schema.FormerColumn;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -34,6 +39,9 @@ public final class Directory {
 
     private final BoundsOfPages[] bounds;
 
+    /** By the place of each column that some pages look up, that of its base. */
+    private final Map<Integer, Integer> bases;
+
     /** Verifies the bytes. */
     public Directory(String object, byte[] bytes) {
         this.object = object;
@@ -53,6 +61,11 @@ public final class Directory {
         largePages = IntStream.range(0, rows.length).filter(this::isLarge).toArray();
         chunkEnds = ends.build().toArray();
         bounds = in.readList(() -> BoundsOfPages.read(in, rows.length)).toArray(BoundsOfPages[]::new);
+        Map<Integer, Integer> places = new HashMap<>();
+        while (in.remaining() > 0) {
+            places.put(placeOf(in.readVarInt()), placeOf(in.readVarInt()));
+        }
+        bases = Map.copyOf(places);
     }
 
     public static byte[] encode(PageLayout layout, List<EncodedPage> pages) {
@@ -79,6 +92,12 @@ public final class Directory {
                         layout.bounded().get(place),
                         pages.stream().map(page -> page.bounds().get(place)).toList(),
                         out));
+        Map<Integer, Integer> bases = new TreeMap<>();
+        pages.forEach(page -> bases.putAll(page.bases()));
+        bases.forEach((columnId, baseId) -> {
+            out.writeVarLong(columnId);
+            out.writeVarLong(baseId);
+        });
         return out.toChecksummedBytes();
     }
 
@@ -139,11 +158,30 @@ public final class Directory {
         for (Column column : columns) {
             int place = placeOf(asStored(column).id());
             if (place >= 0) {
-                ranges.add(new ByteRange(
-                        offsets[page] + chunkEnd(page, place - 1), offsets[page] + chunkEnd(page, place)));
+                int stored = chunkEnd(page, place - 1) == chunkEnd(page, place) ? baseOf(place) : place;
+                var range = new ByteRange(
+                        offsets[page] + chunkEnd(page, stored - 1), offsets[page] + chunkEnd(page, stored));
+                if (!ranges.contains(range)) {
+                    ranges.add(range);
+                }
             }
         }
         return ranges;
+    }
+
+    /** The ids of the stored columns that reading this one may need: its own, and that of any base. */
+    public IntStream needed(Column column) {
+        int place = placeOf(asStored(column).id());
+        return place < 0
+                ? IntStream.empty()
+                : IntStream.of(place, bases.getOrDefault(place, place))
+                        .distinct()
+                        .map(each -> columnIds[each]);
+    }
+
+    /** The chunk that stands for an empty one at this place. See {@link Lookup}. */
+    int baseOf(int place) {
+        return requireNonNull(bases.get(place));
     }
 
     public long retainedBytes() {

@@ -27,6 +27,7 @@ public final class PackedColumn {
     private int rows;
     private int nulls;
     private @Nullable Dictionary dictionary;
+    private int[] lookedUp = {};
 
     PackedColumn(Scratch scratch) {
         this.scratch = scratch;
@@ -40,7 +41,7 @@ public final class PackedColumn {
         dictionary = null;
         int values = from + 1 + (hasNulls() ? Long.BYTES * ((count + Long.SIZE - 1) / Long.SIZE) : 0);
         switch (form) {
-            case NUMBERS, CODES -> numbers.view(packed, values, count);
+            case NUMBERS, CODES, LOOKED_UP -> numbers.view(packed, values, count);
             case HALVES -> secondHalves.view(packed, numbers.view(packed, values, count), count);
             case STRINGS -> strings.view(packed, values, count);
         }
@@ -48,6 +49,13 @@ public final class PackedColumn {
 
     void use(Dictionary ofCodes) {
         dictionary = ofCodes;
+    }
+
+    /** It has viewed the codes of the lookup's base. */
+    void use(Lookup lookup) {
+        dictionary = lookup.strings();
+        lookedUp = lookup.values();
+        form = dictionary == null ? ChunkForm.LOOKED_UP : ChunkForm.CODES;
     }
 
     long retainedBytes() {
@@ -104,6 +112,7 @@ public final class PackedColumn {
         int[] some = count == Blocks.rows(rows, block) ? null : chosen;
         switch (form) {
             case NUMBERS -> unpack(numbers, block, some, count, into.addNumbers(count), at);
+            case LOOKED_UP -> lookUp(block, some, count, into.addNumbers(count), at);
             case CODES -> readCodes(block, some, count, into);
             case HALVES -> readHalves(block, some, count, into);
             case STRINGS -> strings.read(block, some, count, scratch.first, into);
@@ -112,6 +121,14 @@ public final class PackedColumn {
             if (isNull(block, some == null ? i : some[i])) {
                 into.setNull(at + i);
             }
+        }
+    }
+
+    private void lookUp(int block, int @Nullable [] chosen, int count, long[] into, int at) {
+        unpack(numbers, block, chosen, count, into, at);
+        int[] values = lookedUp;
+        for (int i = at; i < at + count; i++) {
+            into[i] = values[(int) into[i]];
         }
     }
 

@@ -10,19 +10,27 @@ import io.tidewater.table.schema.ValueOrder;
 import io.tidewater.table.vector.RowBlock;
 import io.tidewater.table.vector.RowPicks;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Packs pages, on one thread. Several may share their dictionaries. */
 public final class PageEncoder {
     private final PageLayout layout;
+    private final Dictionaries dictionaries;
+    private final List<Integer> columnIds;
     private final @Nullable ColumnCoder[] coders;
     private final ChunkPacker packer = new ChunkPacker();
     private final ByteOutput out = new ByteOutput();
     private final List<ColumnBuffer> buffers;
+    private long[] baseCodes = {};
+    private long[] ownCodes = {};
 
     public PageEncoder(PageLayout layout, Dictionaries dictionaries) {
         this.layout = layout;
+        this.dictionaries = dictionaries;
+        columnIds = layout.columns().stream().map(Column::id).toList();
         buffers = layout.newBuffers();
         coders = new ColumnCoder[buffers.size()];
         for (int place = 0; place < coders.length; place++) {
@@ -65,6 +73,7 @@ public final class PageEncoder {
                 coder.learn(columns.get(place));
             }
         }
+        dictionaries.chooseLookups(layout, columns);
     }
 
     /** @param columns one for each of the layout's, which are left as they are */
@@ -79,8 +88,14 @@ public final class PageEncoder {
         var _ = out.reserve(headBytes);
         out.resize(headBytes);
         long decodedBytes = 0;
+        Map<Integer, Integer> bases = new HashMap<>();
         for (int place = 0; place < coders.length; place++) {
-            packer.pack(columns.get(place), coders[place], out);
+            Lookup lookup = dictionaries.lookupOf(columnIds.get(place));
+            if (lookup != null && agrees(lookup, columns, place)) {
+                bases.put(columnIds.get(place), lookup.baseId());
+            } else {
+                packer.pack(columns.get(place), coders[place], out);
+            }
             Words.putLittleInt(out.array(), place * Integer.BYTES, out.size());
             decodedBytes += decodedBytes(columns.get(place));
         }
@@ -90,7 +105,25 @@ public final class PageEncoder {
         for (Column column : layout.bounded()) {
             bounds.add(bounds(column, columns.get(layout.columns().indexOf(column))));
         }
-        return new EncodedPage(out.toByteArray(), rows, Ints.saturatedCast(decodedBytes), bounds);
+        return new EncodedPage(out.toByteArray(), rows, Ints.saturatedCast(decodedBytes), bounds, Map.copyOf(bases));
+    }
+
+    private boolean agrees(Lookup lookup, List<ColumnBuffer> columns, int place) {
+        ColumnBuffer column = columns.get(place);
+        int base = columnIds.indexOf(lookup.baseId());
+        if (baseCodes.length < column.size()) {
+            baseCodes = new long[2 * column.size()];
+            ownCodes = new long[baseCodes.length];
+        }
+        return column.nulls() == null
+                && code(columns.get(base), coders[base], baseCodes)
+                && (column.isLong() || code(column, coders[place], ownCodes))
+                && lookup.admits(baseCodes, column.isLong() ? column.numbers() : ownCodes, column.size());
+    }
+
+    /** Rows that came with codes, and have got the dictionary's once, get the same again when they are packed. */
+    private static boolean code(ColumnBuffer column, @Nullable ColumnCoder coder, long[] codes) {
+        return coder != null && column.table() != null && column.nulls() == null && coder.code(column, codes);
     }
 
     private static long decodedBytes(ColumnBuffer column) {

@@ -102,10 +102,15 @@ public final class PageReader {
         if (absent != null) {
             repack(absent, slot);
         } else {
-            load(source, place, slot);
-            if (slot.packed.form() == ChunkForm.CODES) {
+            if (!load(source, place, slot)) {
+                load(source, source.directory().baseOf(place), slot);
+                slot.packed.use(requireNonNull(source.dictionaries().lookupOf(column.id())));
+            } else if (slot.packed.form() == ChunkForm.CODES) {
                 slot.packed.use(source.dictionaries().of(column.id()));
-            } else if (slot.packed.form() == ChunkForm.NUMBERS && !column.type().isLong()) {
+            }
+            ChunkForm form = slot.packed.form();
+            if ((form == ChunkForm.NUMBERS || form == ChunkForm.LOOKED_UP)
+                    && !column.type().isLong()) {
                 repack(((LongVector) vectorOf(slot.packed, true)).widened(), slot);
             }
         }
@@ -147,7 +152,8 @@ public final class PageReader {
         slot.packed.view(slot.bytes, 0, rows);
     }
 
-    private void load(PartSource source, int place, Slot slot) {
+    /** Returns false if the chunk is empty, since the column is looked up. */
+    private boolean load(PartSource source, int place, Slot slot) {
         Directory directory = source.directory();
         int offset = directory.offset(page);
         boolean large = directory.isLarge(page);
@@ -159,12 +165,16 @@ public final class PageReader {
         }
         int from = large ? directory.chunkEnd(page, place - 1) : place == 0 ? headBytes : chunkEnd(place - 1);
         int length = (large ? directory.chunkEnd(page, place) : chunkEnd(place)) - from;
+        if (length == 0) {
+            return false;
+        }
         if (whole && isIntact(front, from, length)) {
             slot.packed.view(front, from, rows);
         } else {
             slot.bytes = read(source, offset + from, length, length, slot.bytes);
             slot.packed.view(slot.bytes, 0, rows);
         }
+        return true;
     }
 
     private int chunkEnd(int place) {

@@ -29,9 +29,11 @@ import java.util.Random;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class PageRoundTripTest {
     private static final int[] SIZES = {1, 2, 7, 64, 129, 1023, 1024, 1025, 3000, 9000};
@@ -152,6 +154,82 @@ class PageRoundTripTest {
                             .isEqualTo(value)
                             .isBetween(numbers.least(block), numbers.ceiling(block));
                 }
+            }
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2, 3, 4, 5})
+    void columnsThatFollowACodeAreLookedUpInThePagesThatAgree(int seed) {
+        var random = new Random(seed);
+        Column price = new Column(3, "price", ColumnType.numeric(10, 2), true);
+        Column name = new Column(4, "name", TEXT.type(), true);
+        var layout = new PageLayout(List.of(price, TEXT, name, NUMBER), List.of());
+        var dictionaries = new Dictionaries();
+        var encoder = new PageEncoder(layout, dictionaries);
+        var part = new PartEncoder(layout);
+        List<StringTable> tables =
+                Stream.generate(Dictionaries::newTable).limit(4).toList();
+        List<List<ColumnBuffer>> pages = new ArrayList<>();
+        for (int page = 0; page < 10; page++) {
+            int[] products = random.ints(page == 0 ? 40_000 : SIZES[random.nextInt(SIZES.length)], 0, 3000 + 20 * page)
+                    .toArray();
+            List<ColumnVector> vectors = List.of(
+                    LongVector.of(Arrays.stream(products)
+                            .mapToLong(it -> it * 7919L % 5003 - 99)
+                            .toArray()),
+                    BytesVector.of(
+                            Arrays.stream(products).mapToObj(it -> "p" + it).toArray(String[]::new)),
+                    BytesVector.of(
+                            Arrays.stream(products).mapToObj(it -> "n" + it / 2).toArray(String[]::new)),
+                    LongVector.of(random.longs(products.length).toArray()));
+            List<ColumnBuffer> buffers = layout.newBuffers();
+            for (int place = 0; place < buffers.size(); place++) {
+                ColumnBuffer buffer = buffers.get(place);
+                if (buffer.isLong()) {
+                    buffer.append(vectors.get(place), 0, products.length);
+                } else {
+                    StringTable table = tables.get(place);
+                    for (Value value : valuesOf(vectors.get(place))) {
+                        byte[] bytes = ((Value.OfBytes) value).bytes();
+                        buffer.appendCode(table, table.intern(bytes, 0, bytes.length));
+                    }
+                }
+                // A last row that repeats the first, or now and then departs from it.
+                if (page > 0 && random.nextInt(6) == 0) {
+                    buffer.appendNull(buffer.table());
+                } else if (page > 0 && buffer.isLong() && random.nextInt(3) == 0) {
+                    buffer.appendNumber(new long[] {Integer.MIN_VALUE, 1L << 32, 7}[random.nextInt(3)]);
+                } else {
+                    int row = page > 0 && random.nextInt(6) == 0 ? products.length - 1 : 0;
+                    buffer.append(buffer, row, row + 1);
+                }
+            }
+            encoder.learn(buffers);
+            part.add(encoder.encode(buffers));
+            pages.add(buffers);
+        }
+        StringTable shared = new StringTable(seed % 2 == 0 ? 40 : Dictionaries.MOST_ENTRIES, Dictionaries.MOST_BYTES);
+        var written = new Written(part.finish(), dictionaries.encode());
+        Directory directory = written.directory();
+        assertThat(directory.length(0)).isLessThan(40_000 * 10);
+        assertThat(directory.ranges(0, List.of(price, name))).isEqualTo(directory.ranges(0, List.of(TEXT)));
+        assertThat(directory.needed(name)).containsExactly(name.id(), TEXT.id());
+        Column wide = new Column(price.id(), "price", ColumnType.numeric(30, 2), true);
+        var reader = new PageReader();
+        for (PartSource source : List.of(
+                written.source(_ -> seed % 3 == 0 ? null : shared),
+                PartSource.of(directory, dictionaries, written.file.bytes(), 0))) {
+            for (int page = 0; page < pages.size(); page++) {
+                reader.open(source, page);
+                for (int place = 0; place < layout.columns().size(); place++) {
+                    assertThat(valuesOf(reader.vector(layout.columns().get(place))))
+                            .isEqualTo(valuesOf(pages.get(page).get(place).copy()));
+                }
+                reader.open(source, page);
+                assertThat(valuesOf(reader.vector(wide)))
+                        .isEqualTo(valuesOf(
+                                ((LongVector) pages.get(page).getFirst().copy()).widened()));
             }
         }
     }
