@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -30,6 +31,9 @@ public final class Copies {
 
     private static final Duration MAX_GRACE = Duration.ofMillis(300);
 
+    /** Among well nodes, all fail about once in 400 times. */
+    private static final int DRAWS_PER_NODE = 2;
+
     private final Tenure tenure;
     private final Disk disk;
     private final Peers peers;
@@ -42,6 +46,24 @@ public final class Copies {
         this.peers = peers;
         this.diskThreads = diskThreads;
         this.requiredCopies = requiredCopies;
+    }
+
+    /**
+     * Draws ids until one belongs on this node and on others that look well. The bytes then cross the network twice more and not
+     * three times, and no copy has to move later. That keeps the nodes' shares even only if clients spread their uploads.
+     */
+    public BlobId nearby(Supplier<BlobId> ids) {
+        Membership membership = peers.membership();
+        boolean takesCopies = tenure.run().isPresent() && peers.looksWell(tenure.name());
+        return Stream.generate(ids)
+                .limit((long) DRAWS_PER_NODE * membership.members().size())
+                .filter(id -> {
+                    List<String> homes = membership.homes(id);
+                    return (!takesCopies || homes.contains(tenure.name()))
+                            && homes.stream().allMatch(peers::looksWell);
+                })
+                .findFirst()
+                .orElseGet(ids);
     }
 
     /**

@@ -30,6 +30,10 @@ public final class Progress {
         this.wanted = request.getHeaders().contains(PREFER, PROCESSING);
     }
 
+    public boolean isWanted() {
+        return wanted;
+    }
+
     /** The same bytes, each stride of which counts as an advance. */
     public ByteSource of(ByteSource bytes) {
         return sink -> bytes.sendTo(piece -> {

@@ -34,6 +34,8 @@ public record Bucket(
         Peers peers,
         Map<String, String> addresses,
         Environment environment) {
+    private static final int LARGE_BYTES = 4 << 20;
+
     /** @param runs for each holder, the run that synced its copy */
     record Upload(StoredObject object, Map<String, Run> runs) {}
 
@@ -58,7 +60,10 @@ public record Bucket(
 
     /** Syncs the bytes on enough nodes. Nobody sees them before {@link #publish}. */
     Upload upload(String key, long size, ByteSource bytes, Supplier<String> md5, Progress progress) throws IOException {
-        var blob = new BlobId(environment.newId(), peers.membership().generation());
+        Supplier<BlobId> ids =
+                () -> new BlobId(environment.newId(), peers.membership().generation());
+        // The mirror's own client asks for reports of progress, and spreads its uploads over all nodes.
+        BlobId blob = progress.isWanted() && size >= LARGE_BYTES ? copies.nearby(ids) : ids.get();
         Map<String, Run> runs = copies.write(blob, size, bytes, progress);
         long now = environment.now().toEpochMilli();
         return new Upload(new StoredObject(key, blob, size, md5.get(), now, List.copyOf(runs.keySet()), 0), runs);
