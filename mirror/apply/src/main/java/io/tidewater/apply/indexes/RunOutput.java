@@ -15,6 +15,9 @@ import java.util.function.Supplier;
 
 /** Stores the parts that some threads write for one run, and at last their dictionaries. */
 final class RunOutput {
+    /** Large tenants' parts fill at about the same time, and a thread that waited for each would read nothing meanwhile. */
+    private static final int UPLOADS_PER_THREAD = 2;
+
     private final Workbench bench;
     private final Supplier<String> names;
     private final Dictionaries dictionaries = new Dictionaries();
@@ -37,7 +40,7 @@ final class RunOutput {
      * @param isAlone whether no other thread writes meanwhile
      */
     List<DataFile> write(EntryLayout layout, List<Value> fences, boolean isAlone, Consumer<PartWriter> entries) {
-        Outputs outputs = isAlone ? common : new Outputs(bench, names);
+        Outputs outputs = isAlone ? common : newOutputs();
         List<DataFile> parts = write(layout, fences, outputs, entries);
         if (!isAlone) {
             outputs.finish();
@@ -53,7 +56,7 @@ final class RunOutput {
     }
 
     Outputs newOutputs() {
-        return new Outputs(bench, names);
+        return new Outputs(bench, names, UPLOADS_PER_THREAD);
     }
 
     IndexRun finish(List<Long> fileIds, List<DataFile> parts, List<DataFile> links, IndexRun.Labelled labelled) {

@@ -4,11 +4,13 @@ import io.tidewater.table.codec.ByteOutput;
 import io.tidewater.table.parquet.DataFile;
 import io.tidewater.table.parquet.EncodedFile;
 import io.tidewater.table.state.Extent;
+import java.util.ArrayDeque;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
 /**
- * Stores what one task writes: large files as objects of their own, small ones in packs. One upload runs beside the
+ * Stores what one task writes: large files as objects of their own, small ones in packs. Uploads run beside the
  * task. Nothing may be published before {@link #finish} has returned.
  */
 public final class Outputs {
@@ -16,11 +18,18 @@ public final class Outputs {
 
     private final Workbench bench;
     private final Supplier<String> names;
+    private final int mostUploads;
     private final ByteOutput pack = new ByteOutput();
     private String packName = "";
-    private CompletableFuture<?> upload = CompletableFuture.completedFuture("");
+    private final Queue<CompletableFuture<?>> uploads = new ArrayDeque<>();
 
     public Outputs(Workbench bench, Supplier<String> names) {
+        this(bench, names, 1);
+    }
+
+    /** @param mostUploads how many may be unfinished while the task goes on */
+    public Outputs(Workbench bench, Supplier<String> names, int mostUploads) {
+        this.mostUploads = mostUploads;
         this.bench = bench;
         this.names = names;
     }
@@ -52,7 +61,7 @@ public final class Outputs {
         if (pack.size() > 0) {
             storePack();
         }
-        bench.join(upload);
+        awaitAllBut(0);
     }
 
     private void storePack() {
@@ -61,8 +70,15 @@ public final class Outputs {
     }
 
     private void store(String name, byte[] bytes) {
-        bench.join(upload);
-        upload = CompletableFuture.runAsync(
-                () -> bench.create(name, bytes), bench.environment().io());
+        awaitAllBut(mostUploads - 1);
+        uploads.add(CompletableFuture.runAsync(
+                () -> bench.create(name, bytes), bench.environment().io()));
+    }
+
+    private void awaitAllBut(int newest) {
+        while (uploads.size() > newest) {
+            bench.join(uploads.element());
+            uploads.remove();
+        }
     }
 }

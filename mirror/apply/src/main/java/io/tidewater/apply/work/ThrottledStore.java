@@ -14,7 +14,7 @@ import java.util.function.Supplier;
 public final class ThrottledStore implements ObjectStore {
     static final int READS = 32;
     /** A store node of one core takes an upload at about 9 MB/s. See journal/portal-at-full-size.md. */
-    static final int UPLOADS = 8;
+    static final int UPLOADS = 16;
 
     /** A fair semaphore that waits through the environment, as a {@link Turn} does. */
     private final class Permits {
