@@ -158,7 +158,7 @@ final class CommitterDuties {
             }
             case RUN_INDEX_JOBS -> {
                 List<JobKind> kinds = largeBuilds.kindsForCommitter();
-                yield kinds.isEmpty() ? POLL.dividedBy(3) : jobs.index(kinds, true);
+                yield kinds.isEmpty() ? POLL.dividedBy(3) : jobs.indexOnCommitter(kinds);
             }
             case RUN_MORE_INDEX_JOBS -> POLL;
             case KEEP_STRAYS -> strayKeeper.step();

@@ -13,7 +13,9 @@ import io.tidewater.table.state.MirrorState;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** The duties in which any node, committer or standby, does the jobs that the committer posts. */
 final class JobDuties {
@@ -26,6 +28,7 @@ final class JobDuties {
     private final JobRunner runner;
     private final IndexLane firstLane;
     private final IndexLane secondLane;
+    private final AtomicReference<@Nullable Object> firstLaneUser = new AtomicReference<>();
     private volatile boolean isIndexing;
 
     JobDuties(
@@ -62,30 +65,46 @@ final class JobDuties {
 
     /** A standby has a second lane for the short jobs. */
     Duration index() {
-        return index(List.of(JobKind.BUILD, JobKind.INDEX), false);
-    }
-
-    Duration index(List<JobKind> kinds, boolean onCommitter) {
-        MirrorState now = state.get();
-        // The committer looks only while it has jobs, and those may outlast the last index.
-        boolean tried = (onCommitter
-                        || now.tables().values().stream()
-                                .anyMatch(table -> !table.indexes().isEmpty()))
-                && runner.step(kinds, now.epoch(), onCommitter, job -> {
-                    isIndexing = true;
-                    return firstLane.run(job, onCommitter);
-                });
+        boolean tried = state.get().tables().values().stream()
+                        .anyMatch(table -> !table.indexes().isEmpty())
+                && indexOnStandby(true);
         isIndexing = tried;
         return tried ? Duration.ZERO : POLL;
     }
 
+    /** The committer looks only while it has jobs, and those may outlast the last index. */
+    Duration indexOnCommitter(List<JobKind> kinds) {
+        return runner.step(kinds, state.get().epoch(), true, job -> firstLane.run(job, true)) ? Duration.ZERO : POLL;
+    }
+
     /** One job waits for the store while the other computes. The board is listed for a second only beside a first. */
     Duration indexBeside() {
-        return isIndexing
-                        && runner.step(
-                                List.of(JobKind.INDEX), state.get().epoch(), false, job -> secondLane.run(job, false))
-                ? Duration.ZERO
-                : POLL.dividedBy(2);
+        return isIndexing && indexOnStandby(false) ? Duration.ZERO : POLL.dividedBy(2);
+    }
+
+    /** Whichever thread has the first lane may take a share. It gives the lane up once that is read. */
+    private boolean indexOnStandby(boolean isFirst) {
+        Object claim = new Object();
+        boolean hasLane = firstLaneUser.compareAndSet(null, claim);
+        Runnable giveUp = () -> firstLaneUser.compareAndSet(claim, null);
+        try {
+            return runner.step(
+                    hasLane ? List.of(JobKind.BUILD, JobKind.INDEX) : List.of(JobKind.INDEX),
+                    state.get().epoch(),
+                    false,
+                    job -> {
+                        if (isFirst) {
+                            isIndexing = true;
+                        }
+                        if (job.kind() == JobKind.BUILD || (hasLane && isFirst)) {
+                            return firstLane.run(job, false, giveUp);
+                        }
+                        giveUp.run();
+                        return secondLane.run(job, false);
+                    });
+        } finally {
+            giveUp.run();
+        }
     }
 
     Duration beat() {

@@ -26,6 +26,7 @@ import io.tidewater.testkit.FaultyStore.Fault;
 import io.tidewater.testkit.FaultyStore.Verb;
 import io.tidewater.testkit.Measured;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.EnumSet;
 import java.util.LinkedHashSet;
@@ -218,6 +219,65 @@ class SpreadBuildsTest {
 
         assertThat(index().runs()).hasSize(3);
         assertThat(standbys).allMatch(standby -> standby.jobsDone() == 1);
+    }
+
+    @Test
+    void aNodeReadsItsNextShareOnlyOnceItHasReadTheLast() {
+        // No part leaves early, and there is room for two shares.
+        var standby = new Standby(
+                "standby", new Limits(2, 3_500_000, 1_000_000, 1_000_000, 10_000, 4, 64 << 20, 100, 16, 512));
+        List<Long> doneBeside = new ArrayList<>();
+        Runnable beside = () -> {
+            standby.worker.step(Duty.RUN_MORE_INDEX_JOBS);
+            doneBeside.add(standby.jobsDone());
+        };
+        standby.store.once(
+                Verb.GET,
+                "tables/",
+                () -> {
+                    beside.run();
+                    standby.store.once(Verb.CREATE, "tables/", beside, Fault.NONE);
+                },
+                Fault.NONE);
+        runUntil(this::isCovered, standby);
+
+        assertThat(doneBeside).containsExactly(0L, 1L);
+        assertEachTaskLiesUnderItsTenant(IntStream.range(0, TASK_COUNT));
+    }
+
+    @Test
+    void aShareThatHasJustBegunMakesWayForAMuchSmallerTable() {
+        mirror.duties.remove(Duty.BUILD_LARGE_INDEXES);
+        write(PROJECTS, Operation.INSERT, IntStream.range(PROJECT_COUNT, 14_000), SpreadBuildsTest::tenantOf);
+        mirror.duties.add(Duty.BUILD_LARGE_INDEXES);
+        var standby = new Standby("standby");
+        standby.store.once(
+                Verb.GET,
+                "tables/",
+                () -> {
+                    IndexRequests.send(
+                            mirror.clock, mirror.objects, IndexRequest.create(PROJECTS, MADE_AT, List.of(OWNER, BODY)));
+                    mirror.worker.step(Duty.CHOOSE_INDEXES);
+                    IntStream.range(0, 6).forEach(_ -> {
+                        tick();
+                        standby.worker.step(Duty.BEAT_FOR_JOBS);
+                    });
+                },
+                Fault.NONE);
+        runUntil(() -> standby.jobsDone() > 0, standby);
+        assertThat(published).isEmpty();
+        runUntil(this::isCovered, standby);
+
+        assertThat(mirror.state()
+                        .table(PROJECTS)
+                        .indexes()
+                        .lastEntry()
+                        .getValue()
+                        .runs())
+                .isNotEmpty();
+        assertThat(index().runs()).hasSize(2);
+        assertThat(entriesWritten()).isEqualTo(TASK_COUNT);
+        assertNoObjectIsLeftOver();
     }
 
     @Test

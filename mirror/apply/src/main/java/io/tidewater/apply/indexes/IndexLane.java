@@ -17,6 +17,7 @@ import io.tidewater.table.state.TargetFile;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
@@ -29,6 +30,42 @@ public final class IndexLane {
     private static final class Abandoned extends RuntimeException {
         private static final long serialVersionUID = 1;
     }
+
+    /** A thread that merges holds about so many parts: one that it fills, and those on their way. */
+    private static final int PARTS_PER_THREAD = 3;
+
+    private final class Share implements Overlap, AutoCloseable {
+        private final List<Runnable> onRead;
+        private long bytes;
+
+        Share(List<Runnable> onRead) {
+            this.onRead = onRead;
+        }
+
+        @Override
+        public void awaitRoom(long heldBytes) {
+            while (mergingBytes.get() > Math.max(0, bench.limits().heldBytes(false) - heldBytes)) {
+                bench.environment().sleep(POLL);
+            }
+        }
+
+        @Override
+        public void hasRead(long heldBytes) {
+            bytes = heldBytes
+                    + (long) PARTS_PER_THREAD * threads * bench.limits().partBytes();
+            if (mergingBytes.addAndGet(bytes) < bench.limits().heldBytes(false)) {
+                onRead.forEach(Runnable::run);
+            }
+        }
+
+        @Override
+        public void close() {
+            mergingBytes.addAndGet(-bytes);
+        }
+    }
+
+    /** What the shares hold that are read and not yet stored. */
+    private final AtomicLong mergingBytes = new AtomicLong();
 
     private final Workbench bench;
     private final DeleteVectors vectors;
@@ -51,6 +88,11 @@ public final class IndexLane {
 
     /** Does a job that {@link LargeBuilds} has posted. */
     public byte[] run(JobRunner.Claimed job, boolean onCommitter) {
+        return run(job, onCommitter, () -> {});
+    }
+
+    /** @param onRead runs once a standby has read its share of a build, and the lane can take another */
+    public byte[] run(JobRunner.Claimed job, boolean onCommitter, Runnable onRead) {
         IndexTask task = IndexTask.decode(job.description());
         Pace lag = new Pace(bench.environment(), LONGEST_LAG).restart();
         while (state.get().version().value() < task.version() && !lag.isDue()) {
@@ -58,19 +100,25 @@ public final class IndexLane {
         }
         Limits limits = bench.limits();
         boolean isShare = job.kind() == JobKind.BUILD;
-        var means = new RunSorter.Means(
-                threads, isShare ? limits.heldBytes(onCommitter) : limits.loadBytes(), isShare, disk);
         try {
-            return turn.take(() -> {
-                        MirrorState now = state.get();
-                        return (isShare ? task.within(limits.shareBytes(onCommitter), now) : task)
-                                .run(
-                                        bench,
-                                        vectors,
-                                        now,
-                                        job.names(),
-                                        means,
-                                        watch(task, now.version().value(), job.isWanted()));
+            return turn.takeUntil(handOver -> {
+                        try (var share = new Share(List.of(handOver, onRead))) {
+                            var means = new RunSorter.Means(
+                                    threads,
+                                    isShare ? limits.heldBytes(onCommitter) : limits.loadBytes(),
+                                    isShare,
+                                    disk,
+                                    isShare && !onCommitter ? share : Overlap.NONE);
+                            MirrorState now = state.get();
+                            return (isShare ? task.within(limits.shareBytes(onCommitter), now) : task)
+                                    .run(
+                                            bench,
+                                            vectors,
+                                            now,
+                                            job.names(),
+                                            means,
+                                            watch(task, now.version().value(), job.isWanted()));
+                        }
                     })
                     .encode();
         } catch (Abandoned _) {

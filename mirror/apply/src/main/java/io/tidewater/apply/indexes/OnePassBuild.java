@@ -32,6 +32,12 @@ final class OnePassBuild implements AutoCloseable {
 
     private static final Duration GRACE = Duration.ofSeconds(10);
 
+    /** A share gives way only for so long, which bounds the work that is lost. */
+    private static final Duration YOUTH = Duration.ofSeconds(30);
+
+    /** And only to a build that is so many times smaller than its own. */
+    private static final int MUCH_SMALLER = 4;
+
     private final Limits limits;
     private final Job job;
     private final int nodes;
@@ -102,6 +108,19 @@ final class OnePassBuild implements AutoCloseable {
         nanosPerByte.add((double) took.toNanos() / (double) storedBytes(done));
         // Only idle nodes get pieces of the rest, since each piece is another run.
         requeue(share, covered, Math.max(1, nodes - (posted - 1) - waiting.size()));
+    }
+
+    /** Whether a share that has just begun had better make way for the other build. */
+    boolean givesWayTo(OnePassBuild other, Duration took) {
+        return took.compareTo(YOUTH) < 0
+                && LargeBuilds.BY_URGENCY.compare(other.job, job) < 0
+                && MUCH_SMALLER * storedBytes(other.job.files()) < storedBytes(job.files());
+    }
+
+    /** Takes back a share that has given way, whole. */
+    void putBack(Share share) {
+        posted--;
+        waiting.addFirst(share);
     }
 
     /** Divides what is left of a share that has failed. */

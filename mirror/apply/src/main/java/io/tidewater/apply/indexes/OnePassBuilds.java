@@ -80,13 +80,24 @@ final class OnePassBuilds {
             OptionalInt standbys = roll.standbys();
             if (standbys.isPresent()) {
                 int nodes = standbys.getAsInt() + (standbys.getAsInt() < ENOUGH_STANDBYS ? 1 : 0);
-                undivided.forEach(job -> builds.add(new OnePassBuild(bench.limits(), job, nodes)));
+                List<OnePassBuild> fresh = undivided.stream()
+                        .map(job -> new OnePassBuild(bench.limits(), job, nodes))
+                        .toList();
                 undivided.clear();
+                builds.addAll(fresh);
                 builds.sort(Comparator.comparing(OnePassBuild::job, LargeBuilds.BY_URGENCY));
+                fresh.forEach(this::makeWayFor);
             }
         }
         post();
         needsCommitter = !posted.isEmpty() && posted.claimed() < ENOUGH_STANDBYS;
+    }
+
+    /** A small table's queries should not wait minutes for a large table's shares, if those have only just been handed out. */
+    private void makeWayFor(OnePassBuild fresh) {
+        posted.withdraw(
+                (share, took) -> share.build().givesWayTo(fresh, took),
+                share -> share.build().putBack(share));
     }
 
     private void receive(PostedJobs.Ended<Share> ended) {

@@ -37,7 +37,11 @@ final class RunSorter {
      * @param mayEndEarly whether the run covers only its first files once that is full
      * @param disk has the keys of parents
      */
-    record Means(int threads, long heldBytes, boolean mayEndEarly, KeyDisk disk) {}
+    record Means(int threads, long heldBytes, boolean mayEndEarly, KeyDisk disk, Overlap overlap) {
+        Means(int threads, long heldBytes, boolean mayEndEarly, KeyDisk disk) {
+            this(threads, heldBytes, mayEndEarly, disk, Overlap.NONE);
+        }
+    }
 
     /** A page of a tenant's own with so many rows is stored as it was packed. */
     private static final int FINISHED_PAGE_ROWS = 6144;
@@ -79,6 +83,7 @@ final class RunSorter {
             return new IndexRunWriter.Outcome(Optional.empty(), List.copyOf(refused));
         }
         source.checkWanted();
+        means.overlap.hasRead(held.bytes() + labelBytes());
         List<DataFile> parts = held.isEmpty()
                 ? output.write(layout, List.of(), true, writer -> writer.add(workers.getFirst().entries))
                 : mergeHeld();
@@ -97,6 +102,7 @@ final class RunSorter {
         inTurn(claims, Collections.nCopies(threads, referred), _ -> {
             for (List<Loads.Share> some = claims.take(); !some.isEmpty(); some = claims.take()) {
                 refused.addAll(source.readReferring(some, referred));
+                means.overlap.awaitRoom(referred.count() * source.ancestry().bytesPerCode());
                 if (means.mayEndEarly && referred.count() > mostCodes) {
                     claims.close();
                 }
@@ -130,6 +136,10 @@ final class RunSorter {
                         .sorted(Comparator.comparing(
                                 part -> requireNonNull(part.stats(Labels.LABEL).min()), ValueOrder.INTEGERS))
                         .toList();
+    }
+
+    private long labelBytes() {
+        return labels.map(CodeMap::retainedBytes).orElse(0L);
     }
 
     private StringTable stringsOf(int columnId) {
@@ -196,12 +206,13 @@ final class RunSorter {
                 packer.add(entries);
             }
             entries.clear();
-            long room = means.heldBytes - labels.map(CodeMap::retainedBytes).orElse(0L);
+            long room = means.heldBytes - labelBytes();
             for (Optional<HeldPages.Chain> chain = held.takeLeaving(room);
                     chain.isPresent();
                     chain = held.takeLeaving(room)) {
                 store(chain.get());
             }
+            means.overlap.awaitRoom(held.bytes() + labelBytes());
             if (means.mayEndEarly && held.bytes() > room) {
                 claims.close();
             }

@@ -125,6 +125,26 @@ public final class PostedJobs<T> {
         });
     }
 
+    /** Takes jobs off the board through no fault of their nodes. The predicate is also told for how long a node has had each. */
+    public void withdraw(BiPredicate<T, Duration> isUnwanted, Consumer<T> receiver) {
+        List<Posted> unwanted = posted.stream()
+                .filter(it -> isUnwanted.test(it.job, it.claimed ? it.took() : Duration.ZERO))
+                .toList();
+        if (unwanted.isEmpty()) {
+            return;
+        }
+        JobBoard.Listing listing = board.list(committer.state().epoch().value());
+        posted.removeAll(unwanted);
+        for (Posted it : unwanted.reversed()) {
+            it.staging.close();
+            receiver.accept(it.job);
+        }
+        bench.request(unwanted, it -> {
+            board.withdraw(it.staging.owner(), kind, listing);
+            return it;
+        });
+    }
+
     /** Hands over the jobs that have ended, if any have, and takes them off the board. */
     public void collect(Consumer<List<Ended<T>>> receiver) {
         collect((_, _) -> false, receiver);
