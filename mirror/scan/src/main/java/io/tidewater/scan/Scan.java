@@ -23,6 +23,11 @@ public interface Scan {
         return false;
     }
 
+    /** Whether it holds its rows, and gives its batches without copying them. */
+    default boolean isInMemory() {
+        return false;
+    }
+
     /** Whether it reads more than the caches hold, however few rows it yields. */
     default boolean sweeps() {
         return false;

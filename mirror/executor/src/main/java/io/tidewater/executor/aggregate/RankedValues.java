@@ -4,6 +4,7 @@ import io.tidewater.dialect.plan.Aggregate;
 import io.tidewater.dialect.plan.Expr;
 import io.tidewater.dialect.value.Footprint;
 import io.tidewater.executor.vector.Appender;
+import io.tidewater.executor.vector.Loans;
 import io.tidewater.executor.vector.LongValues;
 import io.tidewater.executor.vector.Representation;
 import io.tidewater.executor.vector.StateCodec;
@@ -29,7 +30,7 @@ final class RankedValues implements Accumulator {
         void add(long rank) {
             if (used == open.length) {
                 full.add(open);
-                open = new long[Math.min(2 * used, LONGEST)];
+                open = Loans.longs(Math.min(2 * used, LONGEST));
                 used = 0;
             }
             open[used++] = rank;

@@ -4,6 +4,7 @@ import io.tidewater.base.Work;
 import io.tidewater.dialect.plan.Aggregate;
 import io.tidewater.dialect.type.SqlType;
 import io.tidewater.executor.vector.Appender;
+import io.tidewater.executor.vector.Loans;
 import io.tidewater.executor.vector.Vector;
 import io.tidewater.table.codec.ByteInput;
 import io.tidewater.table.codec.ByteOutput;
@@ -93,7 +94,7 @@ public abstract sealed class Totals permits Counts, NumberSums, FloatSums, Inter
 
     final long[] longForEachGroup() {
         Work.charge((long) Long.BYTES * groups);
-        return new long[groups];
+        return Loans.zeroLongs(groups);
     }
 
     static void mergeLongs(long[] from, long[] into, int[] groupOf) {

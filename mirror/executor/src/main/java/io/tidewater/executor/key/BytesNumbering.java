@@ -8,6 +8,7 @@ import io.tidewater.executor.vector.ByteValues;
 import io.tidewater.executor.vector.Codes;
 import io.tidewater.executor.vector.EntryMap;
 import io.tidewater.executor.vector.Hashes;
+import io.tidewater.executor.vector.Loans;
 import io.tidewater.executor.vector.Representation;
 import io.tidewater.executor.vector.Vector;
 import java.util.Arrays;
@@ -172,7 +173,7 @@ final class BytesNumbering implements ColumnNumbering {
             return -1;
         }
         int number = count();
-        if (WORDS * number >= words.length) {
+        if (number >= words.length / WORDS) {
             grow();
             place = freePlace(sought[at]);
         }
@@ -185,8 +186,8 @@ final class BytesNumbering implements ColumnNumbering {
     private void grow() {
         int filled = words.length / WORDS;
         int room = density.roomAfter(count());
-        words = Arrays.copyOf(words, Math.multiplyExact(WORDS, room));
-        places = new int[Density.hashPlaces(room)];
+        words = Loans.grown(words, Math.multiplyExact(WORDS, room));
+        places = Loans.zeroInts(Density.hashPlaces(words.length / WORDS));
         for (int number = 0; number < filled; number++) {
             if (number != numberOfNull) {
                 places[freePlace(words[WORDS * number])] = number + 1;

@@ -1,6 +1,7 @@
 package io.tidewater.executor.key;
 
 import io.tidewater.executor.vector.Arena;
+import io.tidewater.executor.vector.Loans;
 import io.tidewater.executor.vector.LongValues;
 import io.tidewater.executor.vector.Representation;
 import io.tidewater.executor.vector.Selections;
@@ -10,7 +11,6 @@ import io.tidewater.table.codec.ByteInput;
 import io.tidewater.table.codec.ByteOutput;
 import io.tidewater.table.vector.Bits;
 import io.tidewater.table.vector.BulkLoops;
-import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** Which values each group has had. It has a bit for each value in each group, for as long as that takes less than listing them. */
@@ -101,9 +101,9 @@ public final class DistinctValues {
             listed = pairs;
             bits = new long[0];
         } else if (wanted == shift) {
-            bits = Arrays.copyOf(bits, Math.ceilDiv(2 * (int) needed, Long.SIZE));
+            bits = Loans.grown(bits, Math.ceilDiv(2 * (int) needed, Long.SIZE));
         } else {
-            long[] wider = Bits.allocate(2 * (int) needed);
+            long[] wider = Loans.zeroLongs(Math.ceilDiv(2 * (int) needed, Long.SIZE));
             forEach((value, group) -> Bits.set(wider, value << wanted | group));
             bits = wider;
             shift = wanted;

@@ -1,27 +1,76 @@
 package io.tidewater.executor.key;
 
+import io.tidewater.executor.vector.Arena;
 import io.tidewater.executor.vector.LongValues;
+import io.tidewater.executor.vector.Representation;
 import io.tidewater.executor.vector.Selections;
 import io.tidewater.executor.vector.Vector;
 import io.tidewater.table.vector.BulkLoops;
+import io.tidewater.table.vector.KeyRanks;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The rows of one side of a join by their keys. It never changes, so any number of threads may probe it. */
 public final class JoinIndex {
-    private final KeyTable table;
+    /** Integers that span fewer places for each row are an array's indexes. */
+    private static final int PLACES_PER_ROW = 3;
+
+    /** Each gives a row the number of its key, or -1. */
+    private final Supplier<KeyTable.Finder> finders;
 
     /** Null if no two rows have the same key, whose number is then its row. */
     private final Partners.@Nullable Stretches stretches;
 
+    private final long keyBytes;
+
     /** @param lookups about how many rows will probe it */
     public JoinIndex(List<Vector> keys, long lookups) {
         int size = keys.getFirst().size();
-        table = new KeyTable(keys.size() == 1 ? mostKeys(keys.getFirst()) : size, lookups);
-        int[] numbers = table.add(keys);
-        stretches =
-                table.count() == size ? null : Partners.Stretches.of(Selections.first(numbers, size), table.count());
+        int[] numbers;
+        int count;
+        KeyRanks ranks = keys.size() == 1 ? ranksOf(keys.getFirst()) : null;
+        if (ranks == null) {
+            var table = new KeyTable(keys.size() == 1 ? mostKeys(keys.getFirst()) : size, lookups);
+            numbers = table.add(keys);
+            count = table.count();
+            finders = table::finder;
+            keyBytes = table.retainedBytes();
+        } else {
+            count = ranks.size();
+            int[] rowOfRank = count == size ? rowsByRank(ranks, (LongValues) keys.getFirst()) : null;
+            KeyTable.Finder finder = others -> find(ranks, rowOfRank, (LongValues) others.getFirst());
+            numbers = count == size ? Selections.none() : finder.find(keys);
+            finders = () -> finder;
+            keyBytes = ranks.retainedBytes() + (long) Integer.BYTES * count;
+        }
+        stretches = count == size ? null : Partners.Stretches.of(numbers, size, count);
+    }
+
+    private static @Nullable KeyRanks ranksOf(Vector key) {
+        return key.representation() == Representation.INTEGER && key.nulls() == null
+                ? KeyRanks.of(((LongValues) key).values(), key.size(), (long) PLACES_PER_ROW * mostKeys(key))
+                : null;
+    }
+
+    private static int[] rowsByRank(KeyRanks ranks, LongValues key) {
+        int[] rankOfRow = find(ranks, null, key);
+        int[] rows = Arena.atLeastInts(key.size());
+        for (int row = 0, size = key.size(); row < size; row++) {
+            rows[rankOfRow[row]] = row;
+        }
+        return rows;
+    }
+
+    private static int[] find(KeyRanks ranks, int @Nullable [] numberOfRank, LongValues key) {
+        int size = key.size();
+        int[] numbers = Arena.atLeastInts(size);
+        ranks.find(key.values(), size, numberOfRank, numbers);
+        for (int row : key.nulls() == null ? Selections.none() : Selections.whereNull(key, size)) {
+            numbers[row] = -1;
+        }
+        return numbers;
     }
 
     /** Children mostly come in stretches of one key. */
@@ -42,11 +91,11 @@ public final class JoinIndex {
      * their order. It serves one thread.
      */
     public Function<List<Vector>, Partners> prober() {
-        KeyTable.Finder finder = table.finder();
+        KeyTable.Finder finder = finders.get();
         return keys -> new Partners(finder.find(keys), keys.getFirst().size(), stretches);
     }
 
     public long retainedBytes() {
-        return table.retainedBytes() + (stretches == null ? 0 : stretches.retainedBytes());
+        return keyBytes + (stretches == null ? 0 : stretches.retainedBytes());
     }
 }

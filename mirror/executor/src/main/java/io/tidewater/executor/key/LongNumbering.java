@@ -1,5 +1,6 @@
 package io.tidewater.executor.key;
 
+import io.tidewater.executor.vector.Loans;
 import io.tidewater.table.vector.Bits;
 import io.tidewater.table.vector.KeySpacing;
 import java.util.Arrays;
@@ -177,7 +178,7 @@ final class LongNumbering {
         } else if (hashedKeys != null) {
             return Arrays.copyOf(hashedKeys, count);
         }
-        long[] keys = new long[count];
+        long[] keys = Loans.zeroLongs(count);
         for (int place = 0; place < places.length; place++) {
             if (places[place] != 0) {
                 keys[places[place] - 1] = base + place;
@@ -206,7 +207,7 @@ final class LongNumbering {
             // Places wrap around with the longs, so room beyond their ends does no harm.
             int spare = count == 0 ? 0 : (int) span / 2;
             base = least - spare;
-            places = new int[(int) span + 1 + 2 * spare];
+            places = Loans.zeroInts((int) span + 1 + 2 * spare);
             hashedKeys = null;
             for (int number = 0; number < count; number++) {
                 if (number != numberOfNull) {
@@ -214,16 +215,16 @@ final class LongNumbering {
                 }
             }
         } else if (hashedKeys == null || count >= hashedKeys.length) {
-            int room = density.roomAfter(Math.max(count, LEAST_ROOM));
-            double share = Math.min(1, ((double) count + to - from) / room);
-            hash(Arrays.copyOf(keys, room), least < greatest ? (long) (span / share) : 0);
+            long[] roomy = Loans.grown(keys, density.roomAfter(Math.max(count, LEAST_ROOM)));
+            double share = Math.min(1, ((double) count + to - from) / roomy.length);
+            hash(roomy, least < greatest ? (long) (span / share) : 0);
         }
     }
 
     /** @param span see {@link KeySpacing#reset} */
     private void hash(long[] keys, long span) {
         hashedKeys = keys;
-        places = new int[Density.hashPlaces(keys.length)];
+        places = Loans.zeroInts(Density.hashPlaces(keys.length));
         spacing.reset(places.length, span);
         for (int number = 0; number < count; number++) {
             if (number != numberOfNull && !place(number, keys)) {

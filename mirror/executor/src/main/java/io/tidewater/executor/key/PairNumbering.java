@@ -1,6 +1,6 @@
 package io.tidewater.executor.key;
 
-import java.util.Arrays;
+import io.tidewater.executor.vector.Loans;
 
 /**
  * Numbers distinct pairs of numbers from 0, in the order in which they are added. While few pairs are possible, each is an array's
@@ -49,7 +49,7 @@ final class PairNumbering {
         }
         int bound = firstLeads ? firstBound : secondBound;
         if (bound > leaders.length) {
-            leaders = Arrays.copyOf(leaders, Math.max(bound, 2 * leaders.length));
+            leaders = Loans.grown(leaders, Math.max(bound, 2 * leaders.length));
         }
         for (int row = 0; row < size; row++) {
             long pair = pairOf(firsts[row], seconds[row]);
@@ -103,7 +103,7 @@ final class PairNumbering {
 
     private int append(long pair) {
         if (count == pairs.length) {
-            pairs = Arrays.copyOf(pairs, density.roomAfter(count));
+            pairs = Loans.grown(pairs, density.roomAfter(count));
         }
         pairs[count] = pair;
         return count++;
@@ -137,7 +137,7 @@ final class PairNumbering {
         places[placeOf(pairs[number])] = number + 1;
         if (2 * ++hashedCount > places.length) {
             int[] before = places;
-            places = new int[Math.multiplyExact(before.length, 4)];
+            places = Loans.zeroInts(Math.multiplyExact(before.length, 4));
             for (int taken : before) {
                 if (taken != 0) {
                     places[placeOf(pairs[taken - 1])] = taken;
@@ -150,7 +150,7 @@ final class PairNumbering {
         int bits = Integer.SIZE - Integer.numberOfLeadingZeros(Math.max(secondBound - 1, 0));
         if (density.allows((long) firstBound << bits, count)) {
             shift = bits;
-            places = new int[(count == 0 ? firstBound : firstBound + firstBound / 2) << bits];
+            places = Loans.zeroInts((count == 0 ? firstBound : firstBound + firstBound / 2) << bits);
             leaders = new int[0];
             for (int number = 0; number < count; number++) {
                 places[first(number) << bits | second(number)] = number + 1;
@@ -158,7 +158,7 @@ final class PairNumbering {
         } else if (shift >= 0) {
             shift = -1;
             firstLeads = firstBound >= secondBound;
-            leaders = new int[Math.max(firstBound, secondBound)];
+            leaders = Loans.zeroInts(Math.max(firstBound, secondBound));
             places = new int[FIRST_ROOM];
             hashedCount = 0;
             for (int number = 0; number < count; number++) {

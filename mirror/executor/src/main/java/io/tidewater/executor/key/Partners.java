@@ -16,19 +16,19 @@ public final class Partners {
     @SuppressWarnings("ArrayRecordComponent") // For speed.
     record Stretches(int[] starts, int[] ends, int[] rows) {
         /** One for each group, with its rows in their order. */
-        static Stretches of(int[] groupOfRow, int groups) {
-            int[] ends = Arena.zeroInts(groups);
-            for (int group : groupOfRow) {
-                ends[group]++;
+        static Stretches of(int[] groupOfRow, int size, int groups) {
+            int[] ends = Arena.atLeastZeroInts(groups);
+            for (int row = 0; row < size; row++) {
+                ends[groupOfRow[row]]++;
             }
-            int[] starts = Arena.ints(groups);
+            int[] starts = Arena.atLeastInts(groups);
             for (int group = 0, start = 0; group < groups; group++) {
                 starts[group] = start;
                 start += ends[group];
                 ends[group] = starts[group];
             }
-            int[] rows = Arena.ints(groupOfRow.length);
-            for (int row = 0; row < rows.length; row++) {
+            int[] rows = Arena.atLeastInts(size);
+            for (int row = 0; row < size; row++) {
                 rows[ends[groupOfRow[row]]++] = row;
             }
             return new Stretches(starts, ends, rows);
@@ -61,7 +61,7 @@ public final class Partners {
 
     /** By the number of each row's group, in the order of the other side's rows. */
     public static Partners inGroups(int[] probing, int[] others, int groups) {
-        return new Partners(probing, probing.length, Stretches.of(others, groups));
+        return new Partners(probing, probing.length, Stretches.of(others, others.length, groups));
     }
 
     /** The rows that are not null, by their values. */

@@ -308,7 +308,9 @@ final class GroupBy implements Operator, Folding {
         }
 
         void merge(OneSet other) {
-            int[] numbers = set.keys.isEmpty() ? Selections.all(count()) : groups.add(other.groups.keys());
+            int[] numbers = set.keys.isEmpty()
+                    ? Selections.all(count())
+                    : Selections.first(groups.add(other.groups.keys()), other.count());
             totals.merge(other.totals, numbers, count());
         }
 

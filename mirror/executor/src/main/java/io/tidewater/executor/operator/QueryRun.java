@@ -53,6 +53,7 @@ final class QueryRun extends Evaluation {
     private final IdentityHashMap<Folding, Folding.Folded> streamed = new IdentityHashMap<>(0);
     private Runnable betweenSteps;
     private @Nullable Blocks blocks;
+    private @Nullable Helpers helpers;
     private long scanned;
     private long handled;
     private boolean partedTies;
@@ -74,6 +75,20 @@ final class QueryRun extends Evaluation {
 
     Operand operand(int column) {
         return operands.get(column);
+    }
+
+    void setHelpers(Helpers given) {
+        helpers = given;
+    }
+
+    /** Null unless the run streams anything. */
+    @Nullable
+    Helpers helpers() {
+        return helpers;
+    }
+
+    Scan scan(int index) {
+        return scans.apply(index);
     }
 
     void stream(Folding step, Folding.Folded how) {
@@ -194,17 +209,20 @@ final class QueryRun extends Evaluation {
         return betweenSteps;
     }
 
-    /** @param whole whether all its rows will be read */
-    Scan.Cursor open(int scan, boolean whole) {
-        return whole ? scans.apply(scan).readAll() : scans.apply(scan).open().cursor(Integer.MAX_VALUE);
-    }
-
     /** Ends the run if no step may have so many rows. */
     void admit(long rows) {
-        if (rows > maxRows || handled > STEPS * maxRows || Work.heldBytes() > maxBytes) {
+        limit(rows);
+        if (handled > STEPS * maxRows || Work.heldBytes() > maxBytes) {
             throw new TooLarge();
         }
         betweenSteps.run();
+    }
+
+    /** As much of that as any thread may do. */
+    void limit(long rows) {
+        if (rows > maxRows) {
+            throw new TooLarge();
+        }
     }
 
     /** To be called before a step works on so many rows, or makes them. */

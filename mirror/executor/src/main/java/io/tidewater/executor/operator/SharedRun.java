@@ -3,6 +3,7 @@ package io.tidewater.executor.operator;
 import io.tidewater.base.Work;
 import io.tidewater.dialect.plan.Slot;
 import io.tidewater.executor.operator.Folding.Partial;
+import io.tidewater.executor.vector.Loans;
 import io.tidewater.table.codec.ByteInput;
 import io.tidewater.table.codec.ByteOutput;
 import java.util.List;
@@ -12,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * One node's run of a query that several compute together. Each folds its own rows at one of the {@linkplain
  * CompiledQuery#foldingSteps steps that keep little}, and gives that step's <b>state</b>. Whoever has the states for all rows can go on
- * from there, without the scans below. Steps are given by their numbers.
+ * from there, without the scans below. Steps are given by their numbers. It gives one state or one result.
  */
 public final class SharedRun {
     private final CompiledQuery query;
@@ -33,6 +34,12 @@ public final class SharedRun {
 
     /** @param apart slots whose values no other state's rows have */
     public byte[] stateOf(int step, Set<Slot> apart) {
+        try (var loans = new Loans()) {
+            return loans.during(() -> fold(step, apart));
+        }
+    }
+
+    private byte[] fold(int step, Set<Slot> apart) {
         Folding folding = sites.get(step).operator();
         Folding.Folded folded = run.streamed(folding);
         Partial all = folded == null ? folding.begin(run) : folded.all(run);
@@ -46,7 +53,11 @@ public final class SharedRun {
     }
 
     public CompiledQuery.Result result() {
-        return query.run(run, RowSet.ONE_ROW);
+        try (var loans = new Loans()) {
+            CompiledQuery.Result lent = loans.during(() -> query.run(run, RowSet.ONE_ROW));
+            return new CompiledQuery.Result(
+                    lent.size(), lent.columns().stream().map(loans::kept).toList(), lent.arbitrary());
+        }
     }
 
     private static final class Gathered implements Folding.Folded {

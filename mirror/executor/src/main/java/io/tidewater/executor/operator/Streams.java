@@ -137,6 +137,7 @@ public final class Streams {
     }
 
     void arrange(QueryRun run, Helpers helpers) {
+        run.setHelpers(helpers);
         for (Chosen each : chosen) {
             Folding step = each.candidate.site.operator;
             run.stream(step, new StreamedScan(step, each.way, scans, rows(each.way), helpers));

@@ -8,7 +8,8 @@ import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** Collects values into a vector. It charges nothing: whoever keeps it charges its {@link #retainedBytes}. */
-public abstract sealed class Appender permits LongAppender, DecimalAppender, WideAppender, ByteAppender, BoxedAppender {
+public abstract sealed class Appender
+        permits CodedAppender, LongAppender, DecimalAppender, WideAppender, ByteAppender, BoxedAppender {
     final Representation representation;
     int size;
     private long @Nullable [] nulls;
@@ -27,6 +28,14 @@ public abstract sealed class Appender permits LongAppender, DecimalAppender, Wid
             case DECIMAL -> new DecimalAppender(expectedRows);
             case TEXT, UUID, BYTEA -> new ByteAppender(representation, expectedRows);
             case BOXED -> new BoxedAppender(representation, expectedRows);
+        };
+    }
+
+    /** For whole vectors, whose strings may repeat. */
+    public static Appender sharingStrings(Representation representation, int expectedRows) {
+        return switch (representation) {
+            case TEXT, UUID, BYTEA -> new CodedAppender(representation, expectedRows);
+            default -> of(representation, expectedRows);
         };
     }
 

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Lends arrays to the code that computes one block of rows, and takes them all back for the next. So they stay in the processor's
- * cache, and are no garbage. A lent array holds whatever its last user left in it. Outside {@link #lendTo}, each array is new.
+ * cache, and are no garbage. A lent array holds whatever its last user left in it. Outside {@link #lendTo}, each array is new, or one of the {@link Loans}.
  *
  * <p>The entries of strings are never lent, and nor are the bits of nulls.
  */
@@ -103,7 +103,7 @@ public final class Arena {
     public static long[] longs(int length) {
         Arena arena = length == 0 || length > LONGEST ? null : lending();
         if (arena == null) {
-            return new long[length];
+            return Loans.longs(length);
         }
         int shift = shiftFor(length);
         return (long[]) arena.lend(arena.longShelves, shift, 1 << shift, Long.BYTES, long[]::new);
@@ -120,7 +120,7 @@ public final class Arena {
     public static int[] atLeastInts(int length) {
         Arena arena = length == 0 || length > LONGEST ? null : lending();
         if (arena == null) {
-            return new int[length];
+            return Loans.ints(length);
         }
         int shift = shiftFor(length);
         return (int[]) arena.lend(arena.intShelves, shift, 1 << shift, Integer.BYTES, int[]::new);
@@ -183,7 +183,7 @@ public final class Arena {
     private void takeBack() {
         for (Shelf shelf = lastLent; shelf != null; shelf = shelf.lentBefore) {
             for (int i = 0; SPOILS && i < shelf.lent; i++) {
-                spoil(shelf.arrays[i]);
+                spoilUnderTest(shelf.arrays[i]);
             }
             shelf.lent = 0;
         }
@@ -196,11 +196,13 @@ public final class Arena {
         }
     }
 
-    private static void spoil(Object array) {
-        if (array instanceof long[] longs) {
-            Arrays.fill(longs, SPOILT);
-        } else {
-            Arrays.fill((int[]) array, SPOILT);
+    static void spoilUnderTest(Object array) {
+        if (SPOILS) {
+            switch (array) {
+                case long[] longs -> Arrays.fill(longs, SPOILT);
+                case int[] ints -> Arrays.fill(ints, SPOILT);
+                default -> Arrays.fill((byte[]) array, (byte) SPOILT);
+            }
         }
     }
 }

@@ -36,13 +36,15 @@ public final class ByteAppender extends Appender {
             int capacity = Math.min(MAX_BYTES, grown(data.length, written + (int) length));
             // Copies of a shared text can outgrow the heap before whoever keeps them comes to charge.
             Work.runBriefly(() -> Work.charge(capacity));
-            data = Arrays.copyOf(data, capacity);
+            byte[] longer = Loans.bytes(capacity);
+            System.arraycopy(data, 0, longer, 0, written);
+            data = longer;
         }
     }
 
     public void endValue() {
         if (size + 1 == offsets.length) {
-            offsets = Arrays.copyOf(offsets, grown(offsets.length, size + 2));
+            offsets = Loans.grown(offsets, grown(offsets.length, size + 2));
         }
         offsets[++size] = written;
     }
@@ -82,7 +84,7 @@ public final class ByteAppender extends Appender {
             return;
         }
         if (size + from.size >= offsets.length) {
-            offsets = Arrays.copyOf(offsets, grown(offsets.length, size + from.size + 1));
+            offsets = Loans.grown(offsets, grown(offsets.length, size + from.size + 1));
         }
         int[] added = bytes.offsets();
         int shift = written - added[0];

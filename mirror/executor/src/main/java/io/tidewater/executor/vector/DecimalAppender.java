@@ -14,7 +14,7 @@ public final class DecimalAppender extends Appender {
 
     public DecimalAppender(int expectedRows) {
         super(Representation.DECIMAL);
-        unscaled = new long[expectedRows];
+        unscaled = Loans.longs(expectedRows);
     }
 
     /** Adds {@code digits} times ten to the power of {@code -shownScale}. */
@@ -30,6 +30,7 @@ public final class DecimalAppender extends Appender {
             addWide(value);
         } else if (value == null) {
             reserve(1);
+            unscaled[size] = 0;
             markNull(size++);
         } else if (value instanceof BigDecimal exact && exact.precision() <= LongValues.MAX_SCALE) {
             addUnscaled(exact.scaleByPowerOfTen(exact.scale()).longValue(), exact.scale());
@@ -139,7 +140,7 @@ public final class DecimalAppender extends Appender {
 
     private void reserve(int more) {
         if (size + more > unscaled.length) {
-            unscaled = Arrays.copyOf(unscaled, grown(unscaled.length, size + more));
+            unscaled = Loans.grown(unscaled, grown(unscaled.length, size + more));
             shownScales = shownScales == null ? null : Arrays.copyOf(shownScales, unscaled.length);
         }
     }

@@ -180,7 +180,7 @@ public final class EntryMap {
             return;
         }
         long[] before = places;
-        places = new long[before.length * (2L * before.length < endTag - firstTag ? 4 : 2)];
+        places = Loans.zeroLongs(before.length * (2L * before.length < endTag - firstTag ? 4 : 2));
         for (long place : before) {
             if (isTaken(place)) {
                 places[placeOf((int) ((place >>> Integer.SIZE) - firstTag))] = place;

@@ -1,6 +1,5 @@
 package io.tidewater.executor.vector;
 
-import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** Collects {@link LongValues} other than numerics. */
@@ -9,7 +8,7 @@ public final class LongAppender extends Appender {
 
     public LongAppender(Representation representation, int expectedRows) {
         super(representation);
-        values = new long[expectedRows];
+        values = Loans.longs(expectedRows);
     }
 
     public void addLong(long value) {
@@ -43,7 +42,7 @@ public final class LongAppender extends Appender {
 
     private void reserve(int more) {
         if (size + more > values.length) {
-            values = Arrays.copyOf(values, grown(values.length, size + more));
+            values = Loans.grown(values, grown(values.length, size + more));
         }
     }
 

@@ -110,8 +110,11 @@ class KeyTableTest {
         Vector soughtKeys = Vector.of(SqlType.INT8, sought);
 
         Partners found = new JoinIndex(List.of(heldKeys), 0).prober().apply(List.of(soughtKeys));
-        var ofScans = new JoinKeys(true, random.nextBoolean() ? held.size() : 0);
-        Lists.partition(held, 700).forEach(some -> ofScans.addAll(LongVector.of(Longs.toArray(some)), some.size()));
+        var ofScans = JoinKeys.of(
+                true,
+                random.nextBoolean() ? held.size() : 0,
+                add -> Lists.partition(held, 700)
+                        .forEach(some -> add.accept(LongVector.of(Longs.toArray(some)), some.size())));
         var marked = new BitSet();
         int ofSuccessors = ofScans.mark(
                 LongVector.of(held.stream().mapToLong(key -> key + 1).toArray()), held.size(), marked);

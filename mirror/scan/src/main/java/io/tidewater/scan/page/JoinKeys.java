@@ -9,20 +9,25 @@ import io.tidewater.table.codec.Words;
 import io.tidewater.table.schema.ValueOrder;
 import io.tidewater.table.vector.BytesVector;
 import io.tidewater.table.vector.ColumnVector;
+import io.tidewater.table.vector.KeyRanks;
 import io.tidewater.table.vector.KeySpacing;
 import io.tidewater.table.vector.LongVector;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.ObjIntConsumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The different values of a join column, without NULL, numbered as they were added. Unlike a {@link ValueSet} it is made without
- * sorting. Adding must end before any other thread reads it. It does not suit floats.
+ * The different values of a join column, without NULL, each with a number. Unlike a {@link ValueSet} it is made without sorting:
+ * numbers that lie close enough have {@link KeyRanks}, and all else is hashed. It does not suit floats.
  */
 public final class JoinKeys {
     private static final int LEAST_CAPACITY = 8;
-    private static final int BYTES_PER_KEY = 28;
+    private static final int BYTES_PER_NUMBER = 20;
+    private static final int BYTES_PER_STRING = 28;
 
     private long[] codes = {};
 
@@ -30,7 +35,7 @@ public final class JoinKeys {
     private int[] slots = {};
 
     private final KeySpacing spacing = new KeySpacing();
-    private int crowdings;
+    private @Nullable KeyRanks ranks;
     private int size;
     private long least = Long.MAX_VALUE;
     private long greatest = Long.MIN_VALUE;
@@ -40,9 +45,23 @@ public final class JoinKeys {
 
     private int[] offsets = {};
 
-    public JoinKeys(boolean isLong, int expected) {
+    private JoinKeys(boolean isLong) {
         data = isLong ? null : new byte[0];
-        resize(Math.max(expected, LEAST_CAPACITY));
+    }
+
+    public static JoinKeys none(boolean isLong) {
+        return of(isLong, 0, _ -> {});
+    }
+
+    /** @param vectors shows each vector, with its number of rows, to what it is given */
+    public static JoinKeys of(boolean isLong, int expected, Consumer<ObjIntConsumer<ColumnVector>> vectors) {
+        var keys = new JoinKeys(isLong);
+        keys.resize(Math.max(expected, LEAST_CAPACITY));
+        vectors.accept(isLong ? keys::appendNumbers : keys::addStrings);
+        if (isLong) {
+            keys.indexNumbers();
+        }
+        return keys;
     }
 
     public int size() {
@@ -59,35 +78,66 @@ public final class JoinKeys {
         return size > 0 && (data != null || (least <= max && greatest >= min));
     }
 
-    /** Adds the first so many rows. */
-    public void addAll(ColumnVector vector, int count) {
-        if (size == 0 && count > 1 && vector instanceof LongVector(long[] values, long[] _)) {
-            spacing.reset(slots.length, (long)
-                    (Math.abs((double) values[count - 1] - values[0]) / (count - 1) * codes.length));
+    private void appendNumbers(ColumnVector vector, int count) {
+        if (size + count > codes.length) {
+            resize(Math.max(size + count, size + size / 2));
+        }
+        long[] values = ((LongVector) vector).values();
+        if (vector.nulls() == null) {
+            System.arraycopy(values, 0, codes, size, count);
+            size += count;
+            return;
         }
         for (int row = 0; row < count; row++) {
-            if (!vector.isNull(row)) {
-                add(vector, row);
+            codes[size] = values[row];
+            size += vector.isNull(row) ? 0 : 1;
+        }
+    }
+
+    /** It drops those that repeat. */
+    private void indexNumbers() {
+        KeyRanks ranked = KeyRanks.of(codes, size, 0);
+        if (ranked != null) {
+            ranks = ranked;
+            size = ranked.size();
+            least = ranked.least();
+            greatest = ranked.greatest();
+            ranked.list(codes);
+            return;
+        }
+        int count = size;
+        for (int i = 0; i < count; i++) {
+            least = Math.min(least, codes[i]);
+            greatest = Math.max(greatest, codes[i]);
+        }
+        size = 0;
+        arrange(Math.max(count, LEAST_CAPACITY), count == 0 ? 0 : greatest - least);
+        for (int i = 0; i < count; i++) {
+            if (numberOf(codes[i], null, 0, size) < 0) {
+                add(codes[i]);
             }
         }
     }
 
-    void add(ColumnVector vector, int row) {
-        if (size == codes.length) {
-            resize(2 * size);
+    private void addStrings(ColumnVector vector, int count) {
+        for (int row = 0; row < count; row++) {
+            if (vector.isNull(row)) {
+                continue;
+            } else if (size == codes.length) {
+                resize(2 * size);
+            }
+            long code = Codes.of(vector, row);
+            if (numberOf(code, vector, row, size) < 0) {
+                addBytes((BytesVector) vector, row);
+                add(code);
+            }
         }
-        long code = Codes.of(vector, row);
-        if (numberOf(code, vector, row, size) < 0) {
-            if (vector instanceof BytesVector strings) {
-                addBytes(strings, row);
-            }
-            codes[size++] = code;
-            least = Math.min(least, code);
-            greatest = Math.max(greatest, code);
-            if (!place(size - 1)) {
-                // The first keys may have come from all over their range.
-                arrange(crowdings++ == 0 ? greatest - least : 0);
-            }
+    }
+
+    private void add(long code) {
+        codes[size++] = code;
+        if (!place(size - 1)) {
+            arrange(slots.length / 2, 0);
         }
     }
 
@@ -123,32 +173,58 @@ public final class JoinKeys {
         return -1;
     }
 
-    /** Keeps the chosen rows of the stretches whose value is a key, and returns their number. */
-    int retain(Stretches stretches, int[] rows) {
-        ColumnVector vector = stretches.values();
-        int kept = 0;
-        for (int i = 0, guess = 0; i < stretches.size(); i++) {
-            int from = stretches.starts[i];
-            int key = vector != null && vector.isNull(from) ? -1 : numberOf(stretches.codes[i], vector, from, guess);
-            if (key >= 0) {
-                guess = key + 1;
-                int length = stretches.length(i);
-                if (length == 1) {
-                    rows[kept] = rows[from];
-                } else if (kept != from) {
-                    System.arraycopy(rows, from, rows, kept, length);
-                }
-                kept += length;
+    /** The numbers of the first so many codes, which are those of these rows of the vector, or of its first. */
+    private void find(long[] sought, int count, @Nullable ColumnVector vector, int @Nullable [] rows, int[] numbers) {
+        if (ranks != null) {
+            ranks.find(sought, count, null, numbers);
+        }
+        for (int i = 0, guess = 0; i < count && (ranks == null || (vector != null && vector.nulls() != null)); i++) {
+            int row = rows == null ? i : rows[i];
+            if (vector != null && vector.isNull(row)) {
+                numbers[i] = -1;
+            } else if (ranks == null) {
+                numbers[i] = numberOf(sought[i], vector, row, guess);
+                guess = numbers[i] < 0 ? guess : numbers[i] + 1;
             }
+        }
+    }
+
+    /**
+     * Keeps the chosen rows of the stretches whose value is a key, and returns their number.
+     *
+     * @param numbers room for a number for each stretch
+     */
+    int retain(Stretches stretches, int[] rows, int[] numbers) {
+        ColumnVector vector = stretches.values();
+        int[] starts = stretches.starts;
+        int size = stretches.size();
+        find(stretches.codes, size, vector, starts, numbers);
+        int kept = 0;
+        for (int i = 0; i < size; i++) {
+            int first = i;
+            while (i < size && numbers[i] >= 0) {
+                i++;
+            }
+            int length = starts[i] - starts[first];
+            if (length > 0 && kept != starts[first]) {
+                System.arraycopy(rows, starts[first], rows, kept, length);
+            }
+            kept += length;
         }
         return kept;
     }
 
     /** Sets the numbers of the keys among the first so many rows, and returns how many were not set before. */
     public int mark(ColumnVector vector, int count, BitSet numbers) {
+        long[] sought = vector instanceof LongVector longs
+                ? longs.values()
+                : IntStream.range(0, count)
+                        .mapToLong(row -> vector.isNull(row) ? 0 : Codes.of(vector, row))
+                        .toArray();
+        int[] keys = new int[count];
+        find(sought, count, vector, null, keys);
         int marked = 0;
-        for (int row = 0, key = -1; row < count; row++) {
-            key = vector.isNull(row) ? -1 : numberOf(Codes.of(vector, row), vector, row, key + 1);
+        for (int key : keys) {
             if (key >= 0 && !numbers.get(key)) {
                 numbers.set(key);
                 marked++;
@@ -159,12 +235,11 @@ public final class JoinKeys {
 
     /** Those whose numbers are not set. */
     public JoinKeys without(BitSet numbers) {
-        var rest = new JoinKeys(data == null, size - numbers.cardinality());
-        ColumnVector all = numbers.cardinality() == size ? LongVector.of() : vector();
-        for (int key = numbers.nextClearBit(0); key < size; key = numbers.nextClearBit(key + 1)) {
-            rest.add(all, key);
-        }
-        return rest;
+        int[] rest = IntStream.iterate(numbers.nextClearBit(0), key -> key < size, key -> numbers.nextClearBit(key + 1))
+                .toArray();
+        return rest.length == 0
+                ? none(data == null)
+                : of(data == null, rest.length, add -> add.accept(vector().take(rest), rest.length));
     }
 
     /** The same for a scan of files. */
@@ -189,22 +264,21 @@ public final class JoinKeys {
     }
 
     private void resize(int capacity) {
-        Work.charge((long) BYTES_PER_KEY * (capacity - codes.length));
+        Work.charge((long) (data == null ? BYTES_PER_NUMBER : BYTES_PER_STRING) * (capacity - codes.length));
         codes = Arrays.copyOf(codes, capacity);
-        offsets = data == null ? offsets : Arrays.copyOf(offsets, capacity + 1);
-        arrange(
-                size == 0 || crowdings > 1 || data != null
-                        ? 0
-                        : (long) ((double) (greatest - least) / size * capacity));
+        if (data != null) {
+            offsets = Arrays.copyOf(offsets, capacity + 1);
+            arrange(capacity, 0);
+        }
     }
 
     /** @param span see {@link KeySpacing#reset} */
-    private void arrange(long span) {
-        slots = new int[4 * Integer.highestOneBit(codes.length - 1)];
+    private void arrange(int capacity, long span) {
+        slots = new int[4 * Integer.highestOneBit(capacity - 1)];
         spacing.reset(slots.length, span);
         for (int key = 0; key < size; key++) {
             if (!place(key)) {
-                arrange(0);
+                arrange(capacity, 0);
                 return;
             }
         }

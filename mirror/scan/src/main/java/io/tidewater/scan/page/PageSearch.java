@@ -256,16 +256,17 @@ public record PageSearch(
 
     /** The values of a column in those of its rows whose keys have been updated or deleted since the version. It needs a tail. */
     public JoinKeys rewrittenValues(Column column, Cancellation cancellation) {
-        var values = new JoinKeys(column.type().isLong(), 0);
-        if (tail.size() > 0) {
+        if (tail.size() == 0) {
+            return JoinKeys.none(column.type().isLong());
+        }
+        return JoinKeys.of(column.type().isLong(), 0, add -> {
             var pass = new PagePass(with(IntStream.empty(), tail), List.of(column), Noting.NOTHING, cancellation);
             var walk = new Walk(pass, Masks.Rows.REWRITTEN);
             while (walk.next()) {
-                values.addAll(walk.read(column).view(), walk.count());
+                add.accept(walk.read(column).view(), walk.count());
             }
             walk.close();
-        }
-        return values;
+        });
     }
 
     /**

@@ -189,7 +189,7 @@ final class Walk {
                 return 0;
             }
             buffers.stretches.byValue(block, column, left, buffers);
-            left = keys.retain(buffers.stretches, buffers.rows);
+            left = keys.retain(buffers.stretches, buffers.rows, buffers.found);
         }
         return left;
     }

@@ -63,18 +63,17 @@ public final class HeldScan implements TableScan {
 
     /** The column must be one that it holds. Null if there is no memory for them. */
     public @Nullable JoinKeys keys(Column column) {
-        return Work.ifAffordable(() -> {
-                    var keys = new JoinKeys(column.type().isLong(), (int) rows);
-                    vectors(column).forEach(vector -> keys.addAll(vector, vector.size()));
-                    return keys;
-                })
+        return Work.ifAffordable(() -> JoinKeys.of(
+                        column.type().isLong(),
+                        (int) rows,
+                        add -> vectors(column).forEach(vector -> add.accept(vector, vector.size()))))
                 .orElse(null);
     }
 
     /** Those of the keys that none of its rows has in the column, which it holds. Each of its rows has another of them. */
     public JoinKeys lacking(Column column, JoinKeys keys) {
         if (rows == keys.size()) {
-            return new JoinKeys(column.type().isLong(), 0);
+            return JoinKeys.none(column.type().isLong());
         }
         var found = new BitSet();
         vectors(column).forEach(vector -> keys.mark(vector, vector.size(), found));
@@ -93,6 +92,11 @@ public final class HeldScan implements TableScan {
     @Override
     public long estimatedRows() {
         return rows;
+    }
+
+    @Override
+    public boolean isInMemory() {
+        return true;
     }
 
     @Override

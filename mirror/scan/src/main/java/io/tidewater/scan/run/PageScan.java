@@ -147,11 +147,8 @@ public final class PageScan implements TableScan {
     public @Nullable JoinKeys keys(Column column) {
         return estimatedRows > MOST_KEYS
                 ? null
-                : Work.ifAffordable(() -> {
-                            var keys = new JoinKeys(column.type().isLong(), (int) estimatedRows);
-                            forEachVector(column, keys::addAll);
-                            return keys;
-                        })
+                : Work.ifAffordable(() -> JoinKeys.of(
+                                column.type().isLong(), (int) estimatedRows, add -> forEachVector(column, add)))
                         .orElse(null);
     }
 
