@@ -123,6 +123,9 @@ public final class Settings {
     public static final Setting<Duration> TABLES_RETENTION = duration(
             "tables.retention", "15m", "How long replaced files stay, and so the longest that one read may last.");
 
+    public static final Setting<Long> TABLES_SCHEMA_QUOTA = add(
+            "tables.schema_quota", "100GB", "Storage for the tables in each schema of the mirror's own.", Units::bytes);
+
     public static final Setting<Double> INDEXES_BUDGET = number(
             "indexes.budget",
             "3",

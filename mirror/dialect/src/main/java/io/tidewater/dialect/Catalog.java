@@ -211,4 +211,9 @@ public interface Catalog {
     default Optional<Relation.Partition> partition(@Nullable String schema, String name, Actor actor) {
         return Optional.empty();
     }
+
+    /** Whether a user has created it in the mirror. */
+    default boolean isOwn(Relation relation) {
+        return relation instanceof Relation.OwnView;
+    }
 }

@@ -16,6 +16,7 @@ import io.tidewater.dialect.pushdown.ScanHints;
 import io.tidewater.dialect.rewrite.Rewrites;
 import io.tidewater.dialect.rewrite.ScanFilters;
 import io.tidewater.dialect.syntax.Parser;
+import io.tidewater.dialect.syntax.WriteParser;
 import io.tidewater.dialect.type.SqlType;
 import io.tidewater.pgsql.PgException;
 import io.tidewater.pgsql.SqlState;
@@ -38,6 +39,14 @@ public final class Translator {
     /** The query behind {@code COPY} of a table with no list of columns. */
     public static String copyOf(String table) {
         return CopiedTable.query(table);
+    }
+
+    /**
+     * The query behind a write to a table of the mirror's own. For {@code INSERT} it gives whole rows of that table, and for
+     * {@code DELETE} the ids of rows. Any other query gives its rows as a table stores them, with their collations.
+     */
+    public static String rowsWrittenBy(String statement) {
+        return statement + WriteParser.MARK;
     }
 
     /**

@@ -52,8 +52,8 @@ public final class PgException extends RuntimeException {
         return new PgException(SqlState.READ_ONLY_SQL_TRANSACTION, "cannot execute " + command + " on a mirror")
                 .withHint(
                         switch (command) {
-                            case "CREATE" ->
-                                "The mirror keeps no lasting tables of its own. Create a view, which is always current here, or use CREATE TEMP TABLE.";
+                            case "CREATE", "CREATE TABLE", "CREATE MATERIALIZED VIEW" ->
+                                "The mirror keeps tables only in schemas of its own. Use CREATE SCHEMA, or CREATE TEMP TABLE.";
                             case "GRANT", "REVOKE" ->
                                 "Change a role's privileges at the source, and a user's grants with `tidewater user`.";
                             default -> "Send changes to the source database.";

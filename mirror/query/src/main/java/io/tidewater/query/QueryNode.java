@@ -32,6 +32,7 @@ import io.tidewater.query.server.CancelRelay;
 import io.tidewater.query.server.DescriptionWait;
 import io.tidewater.query.server.QueryBackend;
 import io.tidewater.query.shed.Shedding;
+import io.tidewater.query.table.FileSweep;
 import io.tidewater.query.warm.WarmUp;
 import io.tidewater.scan.ReadException;
 import io.tidewater.table.access.AccessStore;
@@ -64,6 +65,7 @@ public final class QueryNode implements Node {
     private final WarmUp warmUp;
     private final Shedding shedding;
     private final Users users;
+    private final ScheduledExecutorService sweeping = Threads.scheduler("own-files", 1);
     private final ScheduledExecutorService userWatch = Threads.scheduler("users", 1);
 
     public static QueryNode start(NodeContext context, ObjectStore store) {
@@ -120,6 +122,9 @@ public final class QueryNode implements Node {
         peers.announce(
                 Suppliers.memoizeWithExpiration(() -> backend.asOwner().announce(report().serving()), STANDING_AGE));
         userWatch.scheduleWithFixedDelay(users::refresh, 0, 1, TimeUnit.SECONDS);
+        var sweep = new FileSweep(store, users.views(), context.environment(), context.get(Settings.TABLES_RETENTION));
+        long interval = sweep.interval().toMillis();
+        sweeping.scheduleWithFixedDelay(sweep::run, interval, interval, TimeUnit.MILLISECONDS);
     }
 
     /**
@@ -170,6 +175,7 @@ public final class QueryNode implements Node {
         backend.ownTenants().close();
         shedding.close();
         userWatch.shutdownNow();
+        sweeping.shutdownNow();
         warmUp.close();
         server.close();
         peers.close();

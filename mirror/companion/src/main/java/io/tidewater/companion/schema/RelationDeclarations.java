@@ -130,7 +130,7 @@ final class RelationDeclarations {
         if (relation instanceof Relation.OwnView && mayHaveOwnCollation(relation)) {
             throw Relation.SourceView.refusal(name.name(), "the companion cannot tell the collations of its columns");
         }
-        if (relation instanceof Relation.OwnView) {
+        if (catalog().isOwn(relation)) {
             ownViews.add(name);
         }
         return scanned(name, relation);

@@ -47,6 +47,7 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -81,6 +82,7 @@ public final class Analysis {
     public final Functions functions;
     public final QueryAnalyzer queries = new QueryAnalyzer(this);
     public final ViewAnalyzer views = new ViewAnalyzer(this);
+    final WriteAnalyzer writes = new WriteAnalyzer(this);
     final OwnViewAnalyzer ownViews = new OwnViewAnalyzer(this);
     public final FunctionBodies bodies = new FunctionBodies(this);
     public final FunctionInliner inliner = new FunctionInliner(this);
@@ -139,7 +141,10 @@ public final class Analysis {
                         column.name(),
                         column.value().type().plain(),
                         column.modifier(),
-                        column.origin().get().orElse(null)))
+                        column.origin().get().orElse(null),
+                        query.body() instanceof Query.Kept
+                                ? OptionalLong.of(WriteAnalyzer.collationOf(column))
+                                : OptionalLong.empty()))
                 .toList();
         // The engine has no rows without columns.
         Stream<Expr> values =

@@ -151,6 +151,7 @@ final class FromAnalyzer {
                         () -> new PgException(SqlState.UNDEFINED_TABLE, "relation \"" + fullName + "\" does not exist")
                                 .at(source.offset()));
         analysis.bodies.checkRead(relation);
+        analysis.ownViews.checkRead(relation);
         analysis.views.noteRead(relation, source.schema() != null);
         Set<String> closed = analysis.catalog.closedColumns(relation, analysis.readers.reader());
         List<Expr> key = new ArrayList<>();
@@ -284,7 +285,7 @@ final class FromAnalyzer {
                 key.add(value);
             }
         }
-        Plan all = new Plan.Scan(table, slots);
+        Plan all = analysis.writes.scan(table, slots, source);
         boolean empty = source.only() && analysis.catalog.isPartitioned(table);
         var stored = new Input(
                 empty ? filtered(all, List.of(Core.not(Core.TRUE))) : all,

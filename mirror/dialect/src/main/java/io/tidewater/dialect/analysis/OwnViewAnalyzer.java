@@ -92,13 +92,16 @@ final class OwnViewAnalyzer {
                 .orElse(present);
     }
 
-    Input rows(Relation.OwnView view, int offset) {
-        if (analysis.bodies.isInside() || analysis.views.isInside()) {
+    void checkRead(Relation relation) {
+        if ((analysis.bodies.isInside() || analysis.views.isInside()) && analysis.catalog.isOwn(relation)) {
             throw new PgException(
                     SqlState.UNDEFINED_TABLE,
-                    "relation \"%s\" is a view of the mirror's own, which the source's functions cannot read"
-                            .formatted(view.name()));
+                    "relation \"%s\" is a %s of the mirror's own, which the source's functions cannot read"
+                            .formatted(relation.name(), relation instanceof Relation.Table ? "table" : "view"));
         }
+    }
+
+    Input rows(Relation.OwnView view, int offset) {
         analysis.views.checkExpansion(view, open.contains(view));
         Supplier<Input> text = () -> analysis.queries
                 .analyze(Parser.query(view.sql()), Scope.TOP)

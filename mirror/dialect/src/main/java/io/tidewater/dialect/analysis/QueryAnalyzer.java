@@ -54,6 +54,7 @@ public final class QueryAnalyzer {
         var select = new SelectAnalyzer(analysis, query, scope);
         Rows rows = switch (query.body()) {
             case Query.Select body -> select.analyze(analysis.inliner.withSetInFrom(body, scope));
+            case Query.Written written -> analysis.writes.analyze(written);
             case Query.Values values -> select.arrange(values(values, scope));
             case Query.Combination combination -> select.arrange(combine(combination, scope));
             case Query.Nested nested ->

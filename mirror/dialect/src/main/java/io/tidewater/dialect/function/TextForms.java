@@ -78,6 +78,14 @@ public final class TextForms {
         return value.type().travelsAsText() ? print(functions, value, exactly) : value;
     }
 
+    /** Throws if a result would carry values of the type otherwise than a table stores them. */
+    public static void requireStoredForm(Functions functions, SqlType type) {
+        if (ConventionRules.restyles(functions.conventions(), type)) {
+            throw PgException.unsupported("storing a value of type " + type + " under this style")
+                    .withHint("SET IntervalStyle = postgres.");
+        }
+    }
+
     /** A quoted literal. A bad one fails at once, as in PostgreSQL. */
     static Expr literal(Functions functions, String text, SqlType type) {
         String relative = RELATIVE_TIMES.get(Ascii.toLowerCase(text.strip()));

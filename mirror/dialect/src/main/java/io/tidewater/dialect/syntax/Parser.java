@@ -38,7 +38,8 @@ public final class Parser {
     }
 
     public static Query query(String sql) {
-        return query(new Parser(sql, false));
+        var parser = new Parser(sql, false);
+        return sql.endsWith(WriteParser.MARK) ? new WriteParser(parser).statement() : query(parser);
     }
 
     /** For a view whose operators, {@code min} and {@code max} are all known to be PostgreSQL's or citext's, whichever schema has them. */

@@ -70,6 +70,20 @@ public record Query(
     /** A query in parentheses that has clauses of its own. */
     public record Nested(Query query) implements Body {}
 
+    /** The rows that a statement adds to, or takes from, a table of the mirror's own. It is only ever the outermost body. */
+    public sealed interface Written extends Body {}
+
+    /** Those that fill a new table. */
+    public record Kept(Query rows) implements Written {}
+
+    /** @param columns empty if the statement lists none */
+    public record Inserted(Source.Table table, List<String> columns, Query rows) implements Written {}
+
+    public record Deleted(
+            Source.Table table,
+            List<Source> using,
+            @Nullable Node where) implements Written {}
+
     public enum SetOperator {
         UNION,
         INTERSECT,

@@ -16,6 +16,7 @@ import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /** Writes an answer to the client, each column by the rule that fits its engine type and its PostgreSQL type. */
@@ -95,6 +96,28 @@ public final class AnswerRows implements Result.Rows {
         }
         row++;
         return true;
+    }
+
+    /** All rows, for a reader that takes them in batches and in no other way. They count as taken. */
+    public Answer inBatches() {
+        return new Answer() {
+            @Override
+            public List<DuckType> types() {
+                return answer.types();
+            }
+
+            @Override
+            public @Nullable Batch next() {
+                Batch batch = answer.next();
+                earlierRows += batch == null ? 0 : batch.size();
+                return batch;
+            }
+
+            @Override
+            public void close() {
+                answer.close();
+            }
+        };
     }
 
     /** How many rows have been taken or passed over. */

@@ -19,7 +19,6 @@ import org.jspecify.annotations.Nullable;
 public record ClientEncoding(String name, Charset charset) {
     public static final ClientEncoding UTF8 = new ClientEncoding("UTF8", StandardCharsets.UTF_8);
 
-    /** For a server that takes no {@code COPY FROM}, whose data is not converted. */
     public static final SettingDefinition SETTING =
             new SettingDefinition("client_encoding", UTF8.name, true, given -> named(given).name);
 

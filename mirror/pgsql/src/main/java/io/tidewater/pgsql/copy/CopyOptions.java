@@ -83,7 +83,7 @@ public record CopyOptions(
         if (in && !forceQuote.isEmpty()) {
             return Optional.of("FORCE_QUOTE");
         } else if (in) {
-            return encoding.filter(it -> !it.isUtf8()).map(it -> "the encoding " + it.name());
+            return Optional.empty();
         } else if (!forceNull.isEmpty() || !forceNotNull.isEmpty()) {
             return Optional.of("FORCE_NULL or FORCE_NOT_NULL");
         }

@@ -4,7 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tidewater.pgsql.PgException;
 import io.tidewater.pgsql.SqlState;
+import io.tidewater.pgsql.codec.ClientEncoding;
 import io.tidewater.pgsql.codec.EncodedValues;
+import io.tidewater.pgsql.codec.InputStyle;
 import io.tidewater.pgsql.type.Field;
 import io.tidewater.pgsql.type.PgType;
 import io.tidewater.pgsql.type.Values;
@@ -27,6 +29,7 @@ public final class CopyReader {
     private final boolean[] forceNotNull;
     private final boolean[] forceNull;
     private final EncodedValues row = new EncodedValues();
+    private ClientEncoding encoding;
     private long lineNumber;
     private long rowCount;
     private boolean ended;
@@ -40,10 +43,17 @@ public final class CopyReader {
         this.options = options;
         this.zone = zone;
         this.rows = rows;
+        encoding = options.encoding().orElse(ClientEncoding.UTF8);
         this.lines = new LineSplitter(options, this::readLine);
         this.nullText = options.nullText().getBytes(UTF_8);
         this.forceNotNull = CopyOptions.selected(options.forceNotNull(), fields);
         this.forceNull = CopyOptions.selected(options.forceNull(), fields);
+    }
+
+    /** Takes a session's way of reading dates, and its encoding unless the options name one. */
+    public void readAs(InputStyle style, ClientEncoding ofClient) {
+        row.readTextAs(style);
+        encoding = options.encoding().orElse(ofClient);
     }
 
     public void feed(byte[] bytes, int offset, int length) {
@@ -88,6 +98,7 @@ public final class CopyReader {
         try {
             boolean header = first && options.header() == CopyOptions.Header.MATCH;
             readCells(bytes, from, to, header);
+            row.convertFrom(encoding);
             if (header) {
                 checkHeader();
             } else {

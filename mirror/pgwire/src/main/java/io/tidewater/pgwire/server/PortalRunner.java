@@ -207,6 +207,9 @@ final class PortalRunner {
         }
         var reader =
                 new CopyReader(copy.fields(), copy.options(), client.settings().zone(), copy.rows());
+        reader.readAs(
+                client.settings().state().inputStyle(),
+                ClientEncoding.named(client.settings().get("client_encoding")));
         return receive(copy.fields().size(), false, () -> feed(reader), () -> {
             long copied = client.work(reader::finish);
             copy.atEnd().run();

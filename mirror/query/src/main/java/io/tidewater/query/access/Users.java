@@ -9,6 +9,7 @@ import io.tidewater.base.RepeatedJob;
 import io.tidewater.base.Settings;
 import io.tidewater.follow.Database;
 import io.tidewater.follow.Mirror;
+import io.tidewater.objects.ObjectStore;
 import io.tidewater.objects.StoreException;
 import io.tidewater.pgsql.PgException;
 import io.tidewater.pgsql.SqlState;
@@ -123,6 +124,10 @@ public final class Users {
     /** What users have created. It is read, and trusted, along with them. */
     public OwnObjectLog views() {
         return views;
+    }
+
+    public ObjectStore bucket() {
+        return store.bucket();
     }
 
     /** Whether the store has answered lately. */

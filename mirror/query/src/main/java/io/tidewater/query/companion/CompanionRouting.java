@@ -90,10 +90,18 @@ public final class CompanionRouting {
         } catch (PgException e) {
             if (writesTemporaryTable(sql, e)) {
                 return new Routed(sql, declaredTypes, null, null);
-            } else if (mayBeAnswered(e)) {
+            } else if (mayBeAnswered(e) && !writesOwnTable(sql)) {
                 return new Routed(sql, declaredTypes, null, e);
             }
             throw e;
+        }
+    }
+
+    private static boolean writesOwnTable(String sql) {
+        try {
+            return Command.parse(sql) instanceof Command.Write;
+        } catch (PgException _) {
+            return false;
         }
     }
 

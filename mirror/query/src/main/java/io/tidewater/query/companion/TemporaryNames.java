@@ -15,6 +15,7 @@ import io.tidewater.query.session.PreparedQuery;
 import io.tidewater.query.session.QueryRunner;
 import io.tidewater.query.setting.SessionConventions;
 import io.tidewater.query.system.SearchPath;
+import io.tidewater.query.table.TableCommand;
 import io.tidewater.query.view.ViewCommand;
 import java.util.List;
 import java.util.stream.Stream;
@@ -56,6 +57,8 @@ public record TemporaryNames(Client client, QueryRunner runner, CompanionSession
         return switch (command) {
             case Command.Lock(List<String> tables) -> tables.stream().map("TABLE "::concat);
             case Command.Define(ViewCommand change) -> queriesIn(change);
+            case Command.Write(TableCommand change, var _) ->
+                Stream.concat(queriesOf(change.targets()), change.rows().stream());
             default -> command.queryInside().stream();
         };
     }
@@ -64,9 +67,10 @@ public record TemporaryNames(Client client, QueryRunner runner, CompanionSession
         return switch (change) {
             case ViewCommand.InDatabase inner -> queriesIn(inner.command());
             case ViewCommand.CreateView create -> Stream.of(create.query());
-            case ViewCommand.RenameView rename -> queriesOf(List.of(rename.name()));
-            case ViewCommand.DropViews drop -> queriesOf(drop.names());
-            case ViewCommand.CommentOnView comment -> queriesOf(List.of(comment.name()));
+            case ViewCommand.Rename rename -> queriesOf(List.of(rename.name()));
+            case ViewCommand.RenameColumn rename -> queriesOf(List.of(rename.name()));
+            case ViewCommand.Drop drop -> queriesOf(drop.names());
+            case ViewCommand.Comment comment -> queriesOf(List.of(comment.name()));
             case ViewCommand.CreateSchema _,
                     ViewCommand.RenameSchema _,
                     ViewCommand.DropSchemas _,

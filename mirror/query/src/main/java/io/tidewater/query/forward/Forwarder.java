@@ -132,6 +132,7 @@ public final class Forwarder {
         return query.execution() instanceof RunInputs inputs
                         && !inputs.hasActed()
                         && query.plan().isRepeatable()
+                        && !query.plan().readsOwnTable()
                 ? Optional.of(inputs)
                 : Optional.empty();
     }

@@ -14,6 +14,7 @@ import io.tidewater.query.plan.RecurringCache;
 import io.tidewater.query.plan.Translations;
 import io.tidewater.query.plan.Translations.Translated;
 import io.tidewater.query.system.RelationNamespace;
+import io.tidewater.query.view.NamedObjects;
 import io.tidewater.query.view.OwnObjects;
 import io.tidewater.scan.snapshot.Snapshot;
 import io.tidewater.table.access.NewestAccess;
@@ -74,12 +75,14 @@ public final class PeerPlans {
         private final PlanDefinition definition;
         private final SourceAccess record;
         private final String text;
+        private final NamedObjects named;
         private volatile @Nullable Translated last;
 
         private Defined(PlanDefinition definition, SourceAccess record, String text) {
             this.definition = definition;
             this.record = record;
             this.text = text;
+            named = new NamedObjects(definition.sql());
         }
 
         /** The run with all that a further node may lack. */
@@ -109,7 +112,7 @@ public final class PeerPlans {
         /** Empty if the plan comes out otherwise here. */
         Optional<QueryPlan> at(Snapshot snapshot, RunningQuery running) {
             Translated known = last;
-            RelationNamespace namespace = translations.namespace(snapshot, views.get());
+            RelationNamespace namespace = translations.namespace(snapshot, named.among(views.get()));
             if (known != null && known.plan().namespace().equals(namespace)) {
                 translations.keep(known);
                 return Optional.of(known.plan());

@@ -23,6 +23,8 @@ import io.tidewater.pgsql.type.Field;
 import io.tidewater.query.activity.StatementForm;
 import io.tidewater.query.system.Mirrored;
 import io.tidewater.query.system.RelationNamespace;
+import io.tidewater.query.view.Origins;
+import io.tidewater.query.view.StoredTable;
 import io.tidewater.scan.Cancellation;
 import io.tidewater.scan.ScanRequest;
 import io.tidewater.table.access.Rights;
@@ -53,6 +55,7 @@ public final class QueryPlan {
             "pg_attribute",
             "pg_description",
             "views",
+            "tidewater_sizes",
             "tidewater_view_ids",
             "tidewater_view_queries");
 
@@ -70,6 +73,7 @@ public final class QueryPlan {
     private final List<Integer> mirroredScans = new ArrayList<>();
 
     private final List<Mirrored> mirrored = new ArrayList<>();
+    private final List<StoredTable> ownTables;
     private final List<Function<Rights, Optional<PgException>>> rules;
 
     private final Supplier<Optional<CompiledQuery>> compiled = Suppliers.memoize(this::compile);
@@ -100,6 +104,10 @@ public final class QueryPlan {
                 mirrored.add(table);
             }
         }
+        ownTables = Stream.concat(translation.scans().stream().map(ScanPlan::table), translation.guarded().stream())
+                .flatMap(relation -> namespace.own().table(relation).stream())
+                .distinct()
+                .toList();
         rules = translation.guarded().stream()
                 .filter(relation -> relation instanceof Relation.SourceView
                         || relation instanceof Relation.OwnView
@@ -244,6 +252,24 @@ public final class QueryPlan {
         return translation.scans().stream()
                 .filter(scan -> requestIndex(scan.index()) < 0)
                 .map(ScanPlan::table);
+    }
+
+    /** Only this node can run such a plan, since others may know other rows of those tables. */
+    public boolean readsOwnTable() {
+        return !ownTables.isEmpty();
+    }
+
+    public List<StoredTable> ownTables() {
+        return ownTables;
+    }
+
+    /** Those of a table that holds its rows. */
+    public Origins origins() {
+        return Stream.concat(
+                        translation.scans().stream().map(ScanPlan::table),
+                        translation.guarded().stream().filter(Relation.SourceView.class::isInstance))
+                .map(namespace.own()::originsOf)
+                .reduce(Origins.NONE, Origins::plus);
     }
 
     public boolean readsOwnView() {

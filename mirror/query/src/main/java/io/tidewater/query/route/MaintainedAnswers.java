@@ -188,6 +188,7 @@ public final class MaintainedAnswers {
     private boolean isEligible(QueryPlan plan) {
         return shapes.policy().memoryBytes() > 0
                 && plan.isRepeatable()
+                && !plan.readsOwnTable()
                 && !plan.translation().scans().isEmpty();
     }
 

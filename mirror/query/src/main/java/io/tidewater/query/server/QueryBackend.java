@@ -39,6 +39,7 @@ import io.tidewater.query.session.QuerySession;
 import io.tidewater.query.session.SessionReads;
 import io.tidewater.query.session.Shared;
 import io.tidewater.query.spread.Spreading;
+import io.tidewater.query.table.TableFiles;
 import io.tidewater.query.warm.Workload;
 import io.tidewater.scan.ReadException;
 import io.tidewater.scan.snapshot.Snapshot;
@@ -90,6 +91,7 @@ public final class QueryBackend implements Backend, AutoCloseable {
                 new SharedPlaces(
                         Math.toIntExact(context.get(Settings.COMPANION_STATEMENTS)), context.environment()::nanoTime),
                 users,
+                new TableFiles(context, users.bucket(), users.views()),
                 peers,
                 status,
                 translations,

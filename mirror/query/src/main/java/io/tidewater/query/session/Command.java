@@ -10,6 +10,9 @@ import io.tidewater.pgsql.lexer.Lexer;
 import io.tidewater.pgsql.lexer.Quoting;
 import io.tidewater.pgsql.lexer.Token;
 import io.tidewater.pgsql.lexer.TokenCursor;
+import io.tidewater.query.table.TableCommand;
+import io.tidewater.query.table.TableCommandParser;
+import io.tidewater.query.view.NameReader;
 import io.tidewater.query.view.ViewCommand;
 import io.tidewater.query.view.ViewCommandParser;
 import java.util.List;
@@ -50,8 +53,11 @@ public sealed interface Command {
     /** {@code LOCK} in the mode of a reader. A read's tables cannot change under it, so they only have to exist. */
     record Lock(List<String> tables) implements Command {}
 
-    /** A change to the mirror's own schemas or views. */
+    /** A change to the mirror's own schemas or relations that writes no rows. */
     record Define(ViewCommand change) implements Command {}
+
+    /** @param databases those that its names begin with */
+    record Write(TableCommand change, Set<String> databases) implements Command {}
 
     default Optional<String> queryInside() {
         return switch (this) {
@@ -59,7 +65,7 @@ public sealed interface Command {
             case Copy copy -> Optional.of(copy.query);
             case Explain explain -> Optional.of(explain.query);
             case Declare declare -> Optional.of(declare.query);
-            case Fetch _, Close _, Lock _, Define _ -> Optional.empty();
+            case Fetch _, Close _, Lock _, Define _, Write _ -> Optional.empty();
         };
     }
 
@@ -101,7 +107,14 @@ public sealed interface Command {
         }
 
         private Command command() {
-            if (tokens.acceptKeyword("copy")) {
+            var names = new NameReader(tokens);
+            Optional<Command> change = ViewCommandParser.parse(tokens)
+                    .<Command>map(Define::new)
+                    .or(() ->
+                            TableCommandParser.parse(tokens, names).map(write -> new Write(write, names.databases())));
+            if (change.isPresent()) {
+                return change.get();
+            } else if (tokens.acceptKeyword("copy")) {
                 return copy();
             } else if (tokens.acceptKeyword("explain")) {
                 return explain();
@@ -116,9 +129,7 @@ public sealed interface Command {
                 tokens.expectEnd();
                 return close;
             }
-            return ViewCommandParser.parse(tokens)
-                    .<Command>map(Define::new)
-                    .orElseGet(() -> new Select(query(tokens.sql().length())));
+            return new Select(query(tokens.sql().length()));
         }
 
         private boolean setsPassword() {

@@ -157,6 +157,9 @@ final class PastRules {
 
     private static Optional<String> firstLack(BoundQuery query, Lack lack) {
         for (int index = 0; index < query.requests().size(); index++) {
+            if (query.requests().get(index).tableId() < 0) {
+                continue; // One of the mirror's own.
+            }
             Optional<String> what = lack.in(
                     query.plan().tableOfRequest(index),
                     query.scope().snapshot().database(),

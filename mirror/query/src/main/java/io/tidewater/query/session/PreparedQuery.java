@@ -13,6 +13,7 @@ import io.tidewater.query.plan.QueryPlan;
 import io.tidewater.query.plan.Translations;
 import io.tidewater.query.setting.SessionConventions;
 import io.tidewater.query.system.RelationNamespace;
+import io.tidewater.query.view.NamedObjects;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -31,6 +32,7 @@ public final class PreparedQuery {
 
     private final String statement;
     private final String query;
+    private final NamedObjects named;
     private final long transaction;
     private final Parameters described;
 
@@ -40,7 +42,14 @@ public final class PreparedQuery {
     private boolean hasRun;
 
     /** @param transaction the number of the one that prepares it */
-    PreparedQuery(String statement, String query, List<PgType> declaredTypes, Reading reading, long transaction) {
+    PreparedQuery(
+            String statement,
+            String query,
+            NamedObjects named,
+            List<PgType> declaredTypes,
+            Reading reading,
+            long transaction) {
+        this.named = named;
         QueryPlan plan = reading.translated().plan();
         this.reading = reading;
         this.statement = statement;
@@ -75,6 +84,10 @@ public final class PreparedQuery {
 
     String query() {
         return query;
+    }
+
+    NamedObjects named() {
+        return named;
     }
 
     /** With 0 for a type that is to be inferred. */

@@ -5,10 +5,11 @@ import io.tidewater.pgsql.type.Field;
 import io.tidewater.pgsql.type.RowWriter;
 import io.tidewater.pgwire.server.Result;
 import io.tidewater.query.activity.StatementRun;
+import io.tidewater.query.plan.QueryPlan;
 import io.tidewater.query.setting.SessionConventions;
 import io.tidewater.query.setting.SettingChanges;
 import io.tidewater.query.setting.SettingsRead;
-import io.tidewater.query.system.RelationNamespace;
+import io.tidewater.query.view.OwnState;
 import io.tidewater.scan.snapshot.Snapshot;
 import java.util.List;
 import java.util.Optional;
@@ -41,7 +42,8 @@ public record QueryRows(
             @Nullable Snapshot snapshot,
             long sinceNanos,
             SessionConventions.Meaning meaning,
-            RelationNamespace namespace,
+            QueryPlan plan,
+            OwnState own,
             SettingsRead settings) {}
 
     /** For when the client asks for rows. */

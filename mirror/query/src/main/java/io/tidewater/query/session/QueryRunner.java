@@ -44,6 +44,9 @@ import io.tidewater.query.system.PrivilegeRows;
 import io.tidewater.query.system.RelationNamespace;
 import io.tidewater.query.system.SearchPath;
 import io.tidewater.query.system.SourceIdentifiers;
+import io.tidewater.query.view.NamedObjects;
+import io.tidewater.query.view.OwnObjects;
+import io.tidewater.query.view.OwnState;
 import io.tidewater.query.warm.Workload;
 import io.tidewater.scan.ReadException;
 import io.tidewater.scan.snapshot.Snapshot;
@@ -87,6 +90,7 @@ public final class QueryRunner implements AutoCloseable {
     public record Standpoint(
             Snapshot snapshot,
             RelationNamespace namespace,
+            OwnState own,
             Meaning meaning,
             Instant transactionStart,
             Instant statementStart,
@@ -210,9 +214,15 @@ public final class QueryRunner implements AutoCloseable {
     private PreparedQuery describe(String statement, String query, List<PgType> declaredTypes) {
         Optional<Snapshot> likely = reads.likely();
         List<Integer> oids = PreparedQuery.oids(declaredTypes);
+        var named = new NamedObjects(query);
         try {
             var prepared = new PreparedQuery(
-                    statement, query, declaredTypes, readInTurn(enter(likely), query, oids), transactions);
+                    statement,
+                    query,
+                    named,
+                    declaredTypes,
+                    readInTurn(enter(likely, named.among(views.seen())), query, oids),
+                    transactions);
             if (prepared.readsOnlyNodeState()
                     || (reads.latest().isPresent()
                             && likely.filter(it -> description.holdsBack(it, query))
@@ -225,9 +235,9 @@ public final class QueryRunner implements AutoCloseable {
                 throw e;
             }
         }
-        Reading reading = read(enter(Optional.of(description.await(query))), query, oids);
+        Reading reading = read(enter(Optional.of(description.await(query)), named.among(views.seen())), query, oids);
         authorize(reading.translated().plan());
-        return new PreparedQuery(statement, query, declaredTypes, reading, transactions);
+        return new PreparedQuery(statement, query, named, declaredTypes, reading, transactions);
     }
 
     /** An overloaded node refuses a statement here, where that wastes least. */
@@ -290,7 +300,11 @@ public final class QueryRunner implements AutoCloseable {
     QueryRows runAgain(PreparedQuery query, Values parameters, QueryRows.Origin first) {
         if (first.settings().wouldReadOtherwise()
                 || !conventions.meaning().equals(first.meaning())
-                || !first.namespace().own().areOf(views.seen())) {
+                || (first.plan().readsOwnTable()
+                        ? !first.own().equals(views.state())
+                        : !query.named()
+                                .among(first.own().objects())
+                                .equals(query.named().among(views.seen())))) {
             throw SettingsRead.changed();
         }
         return first.snapshot() == null
@@ -326,7 +340,8 @@ public final class QueryRunner implements AutoCloseable {
         };
         Supplier<T> attempt = () -> patiently(() -> {
             Snapshot snapshot = description.await(statement);
-            RelationNamespace namespace = enter(Optional.of(snapshot));
+            OwnState own = views.state();
+            RelationNamespace namespace = enter(Optional.of(snapshot), own.objects());
             if (isRead) {
                 conventions.noteRead();
             }
@@ -335,6 +350,7 @@ public final class QueryRunner implements AutoCloseable {
             return work.apply(new Standpoint(
                     snapshot,
                     namespace,
+                    own,
                     conventions.meaning(),
                     transactionStart,
                     messageArrival,
@@ -351,6 +367,7 @@ public final class QueryRunner implements AutoCloseable {
             }
             return isRead ? reads.asOneRead(attempt) : attempt.get();
         } finally {
+            views.endStatement();
             activity.finished();
         }
     }
@@ -387,7 +404,12 @@ public final class QueryRunner implements AutoCloseable {
                 description.check(snapshot, query.query());
             }
             Optional<Snapshot> defining = Optional.ofNullable(snapshot).or(reads::likely);
-            Translated translated = current(enter(defining), query);
+            Function<OwnState, Translated> translation =
+                    state -> current(enter(defining, query.named().among(state.objects())), query);
+            OwnState likely = views.state();
+            Translated first = translation.apply(likely);
+            OwnState own = first.plan().readsOwnTable() ? views.stateForRead() : likely;
+            Translated translated = first.plan().readsOwnTable() ? translation.apply(own) : first;
             QueryPlan plan = translated.plan();
             if (snapshot == null && !plan.readsOnlyNodeState()) {
                 throw new NeedsPosition();
@@ -397,10 +419,11 @@ public final class QueryRunner implements AutoCloseable {
                     shared,
                     client,
                     authorize(plan),
-                    plan.namespace(),
+                    () -> namespaceAt(defining, own.objects()),
+                    own,
                     () -> conventions.meaning().path(),
                     companion.temporaryRelations(),
-                    snapshot,
+                    snapshot != null && plan.readsOwnTable() ? withTables(snapshot, plan, own) : snapshot,
                     reads);
             defining.ifPresent(at -> coexistence.require(
                     plan,
@@ -477,6 +500,17 @@ public final class QueryRunner implements AutoCloseable {
         }
     }
 
+    private Snapshot withTables(Snapshot snapshot, QueryPlan plan, OwnState own) {
+        if (reads.readsPast()) {
+            throw new PgException(
+                    SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                    "%s cannot be used with a table of the mirror's own, which has no past".formatted(PastRules.AS_OF));
+        }
+        return snapshot.beside(plan.ownTables().stream()
+                .map(table -> shared.tables().partsOf(table, own))
+                .toList());
+    }
+
     private <T> T withoutRead(PreparedQuery query, Function<@Nullable Snapshot, T> work, Consumer<T> discard) {
         try {
             catchUpWithViews(query);
@@ -521,11 +555,14 @@ public final class QueryRunner implements AutoCloseable {
     }
 
     /** Takes the names and the defaults that hold at a snapshot, and the newest rights. */
-    private RelationNamespace enter(Optional<Snapshot> snapshot) {
+    private RelationNamespace enter(Optional<Snapshot> snapshot, OwnObjects own) {
         snapshot.ifPresent(this::follow);
         conventions.take(rights.at(snapshot));
-        return snapshot.map(at -> shared.translations().namespace(at, views.seen()))
-                .orElse(RelationNamespace.EMPTY);
+        return namespaceAt(snapshot, own);
+    }
+
+    private RelationNamespace namespaceAt(Optional<Snapshot> snapshot, OwnObjects own) {
+        return snapshot.map(at -> shared.translations().namespace(at, own)).orElse(RelationNamespace.EMPTY);
     }
 
     private Reading read(RelationNamespace namespace, String query, List<Integer> oids) {
@@ -688,7 +725,8 @@ public final class QueryRunner implements AutoCloseable {
                     query.scope().snapshotIfRead(),
                     environment.nanoTime(),
                     run.meaning(),
-                    query.plan().namespace(),
+                    query.plan(),
+                    ((StatementScope) query.scope()).own(),
                     run.settingsRead());
             return new QueryRows(
                     query.plan().fields(),

@@ -24,6 +24,7 @@ import io.tidewater.query.companion.TemporaryNames;
 import io.tidewater.query.route.Explanation;
 import io.tidewater.query.session.SessionStatement.Kind;
 import io.tidewater.query.setting.SettingCalls;
+import io.tidewater.query.table.TableCommand;
 import io.tidewater.query.view.ViewCommand;
 import io.tidewater.table.schema.SourceServer;
 import java.util.List;
@@ -39,6 +40,7 @@ public final class QuerySession implements Session {
     private final SessionReads reads;
     private final SessionViews views;
     private final QueryRunner runner;
+    private final TableStatements tables;
     private final CompanionSession companion;
     private final CompanionStatements companionStatements;
     private final CompanionRouting routing;
@@ -55,9 +57,10 @@ public final class QuerySession implements Session {
                 shared.context().environment(),
                 shared.context().get(Settings.TABLES_RETENTION));
         cursors = new Cursors(client);
-        views = new SessionViews(shared.users(), reads, client);
+        views = new SessionViews(shared, reads, client);
         companion = new CompanionSession(shared.companion());
         runner = new QueryRunner(shared, client, reads, views, companion);
+        tables = new TableStatements(shared, client, reads, views, runner);
         var temporaryNames = new TemporaryNames(client, runner, companion);
         companionStatements =
                 new CompanionStatements(shared, client, reads, runner, cursors, companion, temporaryNames);
@@ -140,6 +143,7 @@ public final class QuerySession implements Session {
                 SessionStatement.withoutQuery(Kind.CONTROL, declaredTypes, List::of, () -> lock(sql, lock));
             case Command.Define(ViewCommand change) ->
                 SessionStatement.withoutQuery(Kind.COMMAND, declaredTypes, List::of, () -> define(sql, change));
+            case Command.Write write -> tables.prepare(sql, write, declaredTypes);
             case Command.Close close ->
                 SessionStatement.withoutQuery(
                         Kind.COMMAND, declaredTypes, List::of, () -> cursors.close(close.cursor()));
@@ -166,22 +170,15 @@ public final class QuerySession implements Session {
     }
 
     private Result define(String sql, ViewCommand command) {
-        if (client.isReadOnly() || reads.readsPast()) {
-            throw new PgException(
-                    SqlState.READ_ONLY_SQL_TRANSACTION,
-                    "cannot execute %s %s"
-                            .formatted(
-                                    command.tag(),
-                                    client.isReadOnly() ? "in a read-only transaction" : "under " + PastRules.AS_OF));
-        }
-        views.requireNewest();
-        return runner.atOnePosition(sql, false, standpoint -> {
-            var change = new ViewChange(shared.users(), client, standpoint);
-            views.change(
-                    standpoint.meaning().rights().grants(),
-                    QueryEngine.work(reads::checkWanted, () -> change.of(command)));
-            return Result.Done.of(command.tag());
-        });
+        return views.changing(
+                command.tag(),
+                () -> runner.atOnePosition(sql, false, standpoint -> {
+                    var change = new ViewChange(shared.users(), client, standpoint);
+                    views.change(
+                            standpoint.meaning().rights().grants(),
+                            QueryEngine.work(reads::checkWanted, () -> change.of(command)));
+                    return Result.Done.of(command.tag());
+                }));
     }
 
     private Result lock(String sql, Command.Lock lock) {
@@ -203,7 +200,12 @@ public final class QuerySession implements Session {
     @Override
     public void checkSyntax(String sql) {
         try {
-            Command.parse(sql).queryInside().ifPresent(Translator::checkSyntax);
+            Command command = Command.parse(sql);
+            if (command instanceof Command.Write(TableCommand.Refused refused, var _)) {
+                throw refused.error();
+            }
+            (command instanceof Command.Write write ? write.change().rows() : command.queryInside())
+                    .ifPresent(Translator::checkSyntax);
         } catch (PgException e) {
             routing.checkSyntax(sql, e);
         }
@@ -297,6 +299,7 @@ public final class QuerySession implements Session {
         views.endTransaction();
         reads.endTransaction();
         runner.endTransaction();
+        tables.forgetCopy();
         companionStatements.forgetCopy();
         companion.endTransaction(false);
     }

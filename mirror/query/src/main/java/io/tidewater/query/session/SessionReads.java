@@ -113,6 +113,11 @@ public final class SessionReads {
         return pinned != null || readsPast();
     }
 
+    /** Whether the transaction, or the running statement, makes all its reads at one position. */
+    boolean isOneRead() {
+        return repeatable;
+    }
+
     boolean mayBeCutOff() {
         return wishes().whenCutOff;
     }

@@ -13,6 +13,7 @@ import io.tidewater.query.forward.Forwarder;
 import io.tidewater.query.plan.Translations;
 import io.tidewater.query.route.MaintainedAnswers;
 import io.tidewater.query.route.Router;
+import io.tidewater.query.table.TableFiles;
 import io.tidewater.query.warm.Workload;
 import java.util.function.Supplier;
 
@@ -27,6 +28,7 @@ public record Shared(
         Companion companion,
         SharedPlaces companionPlaces,
         Users users,
+        TableFiles tables,
         QueryPeers peers,
         Supplier<ClusterStatus> status,
         Translations translations,

@@ -1,6 +1,7 @@
 package io.tidewater.query.session;
 
 import com.google.common.base.Splitter;
+import com.google.common.base.Suppliers;
 import io.tidewater.base.Environment;
 import io.tidewater.companion.TemporaryRelation;
 import io.tidewater.dialect.CatalogFunction;
@@ -23,6 +24,7 @@ import io.tidewater.query.system.SearchPath;
 import io.tidewater.query.system.StatusRows;
 import io.tidewater.query.system.SystemRows;
 import io.tidewater.query.system.WantedRows;
+import io.tidewater.query.view.OwnState;
 import io.tidewater.scan.snapshot.Snapshot;
 import io.tidewater.table.access.Rights;
 import io.tidewater.table.schema.SkippedPositions;
@@ -46,7 +48,11 @@ final class StatementScope implements RunScope {
     private final Shared shared;
     private final Client client;
     private final Rights rights;
-    private final RelationNamespace namespace;
+
+    /** With all of the mirror's own objects, which the plan's may lack. */
+    private final Supplier<RelationNamespace> namespace;
+
+    private final OwnState own;
     private final Supplier<SearchPath> searchPath;
     private final List<TemporaryRelation> temporaries;
     private final SessionReads reads;
@@ -61,7 +67,8 @@ final class StatementScope implements RunScope {
             Shared shared,
             Client client,
             Rights rights,
-            RelationNamespace namespace,
+            Supplier<RelationNamespace> namespace,
+            OwnState own,
             Supplier<SearchPath> searchPath,
             List<TemporaryRelation> temporaries,
             @Nullable Snapshot snapshot,
@@ -69,7 +76,8 @@ final class StatementScope implements RunScope {
         this.shared = shared;
         this.client = client;
         this.rights = rights;
-        this.namespace = namespace;
+        this.namespace = Suppliers.memoize(namespace::get);
+        this.own = own;
         this.searchPath = searchPath;
         this.temporaries = temporaries;
         this.snapshot = snapshot;
@@ -80,6 +88,10 @@ final class StatementScope implements RunScope {
 
     void noteReached(List<Integer> pids) {
         reachedPids = pids;
+    }
+
+    OwnState own() {
+        return own;
     }
 
     SettingChanges changes() {
@@ -130,7 +142,7 @@ final class StatementScope implements RunScope {
     }
 
     private CatalogRows catalog() {
-        return namespace.catalogRows(rights, searchPath(), DumpWarnings.isDump(client), temporaries);
+        return namespace.get().catalogRows(rights, searchPath(), DumpWarnings.isDump(client), temporaries);
     }
 
     private PolicyRows policies() {
@@ -157,7 +169,7 @@ final class StatementScope implements RunScope {
                         rows);
             case "shapes" -> shared.maintained().list(client, rows);
             case "indexes" -> StatusRows.indexes(snapshot(), rights, rows);
-            case "views" -> StatusRows.views(namespace, rights, rows);
+            case "views" -> StatusRows.views(namespace.get(), rights, rows);
             case "tables" -> StatusRows.tables(snapshot(), rights, rows);
             case "pg_stat_activity" ->
                 shared.activity().listSessions(client, shared.users().names(), rows);
@@ -167,8 +179,9 @@ final class StatementScope implements RunScope {
                         .all()
                         .forEach((name, value) -> rows.add().with("name", name).with("setting", value));
             case "pg_roles" ->
-                new PrivilegeRows(namespace, rights)
+                new PrivilegeRows(namespace.get(), rights)
                         .addRoles(shared.users().names(), policies().roleOids(), rows);
+            case "tidewater_sizes" -> catalog().addSizes(snapshot(), own, rows);
             case "pg_policy" -> policies().addByIds(rows);
             case "pg_policies" -> policies().addByNames(rows);
             case "pg_timezone_names" ->
@@ -279,7 +292,11 @@ final class StatementScope implements RunScope {
         settingsRead.note(name);
         return changes.asIfApplied(() -> Optional.ofNullable(
                         ofSource
-                                ? new SourceSettings(settings(), rights, searchPath(), namespace.database())
+                                ? new SourceSettings(
+                                                settings(),
+                                                rights,
+                                                searchPath(),
+                                                namespace.get().database())
                                         .known(name, missingOk)
                                 : settings().known(name, missingOk)))
                 .orElse(null);
@@ -307,7 +324,7 @@ final class StatementScope implements RunScope {
 
     private List<String> existing(List<String> schemas) {
         return schemas.stream()
-                .filter(schema -> namespace.hasSchema(schema, searchPath()))
+                .filter(schema -> namespace.get().hasSchema(schema, searchPath()))
                 .toList();
     }
 

@@ -16,7 +16,10 @@ import io.tidewater.query.setting.SessionConventions;
 import io.tidewater.query.system.RelationNamespace;
 import io.tidewater.query.system.SearchPath;
 import io.tidewater.query.view.Draft;
+import io.tidewater.query.view.OwnRelation.Sort;
 import io.tidewater.query.view.PortableTimes;
+import io.tidewater.query.view.StoredFile;
+import io.tidewater.query.view.StoredTable;
 import io.tidewater.query.view.StoredView;
 import io.tidewater.query.view.ViewCommand;
 import java.util.LinkedHashSet;
@@ -26,7 +29,7 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.function.Consumer;
 
-/** Turns a statement about views into a change of a {@link Draft}, by resolving its names against the source's. */
+/** Turns a statement about schemas or relations into a change of a {@link Draft}, by resolving its names against the source's. */
 final class ViewChange {
     private static final String INVOKER = "security_invoker";
     private static final String BARRIER = "security_barrier";
@@ -48,50 +51,51 @@ final class ViewChange {
     Consumer<Draft> of(ViewCommand command) {
         return switch (command) {
             case ViewCommand.InDatabase(var _, String database, ViewCommand inner) -> {
-                if (!database.equals(client.database())) {
-                    throw new PgException(
-                            SqlState.FEATURE_NOT_SUPPORTED,
-                            "cross-database references are not implemented: " + database);
-                }
+                requireDatabase(database);
                 yield of(inner);
             }
             case ViewCommand.CreateSchema create -> createSchema(create);
             case ViewCommand.RenameSchema rename -> {
-                requireNoSourceSchema(rename.name(), rename);
+                requireNoSourceSchema(rename.name(), rename.tag());
                 requireNewSchema(rename.newName());
                 yield draft -> draft.renameSchema(rename.name(), rename.newName());
             }
             case ViewCommand.DropSchemas drop -> {
-                drop.names().forEach(name -> requireNoSourceSchema(name, drop));
+                drop.names().forEach(name -> requireNoSourceSchema(name, drop.tag()));
                 yield draft -> drop.names().forEach(name -> draft.dropSchema(name, drop.ifExists(), drop.cascade()));
             }
             case ViewCommand.CommentOnSchema comment -> {
-                requireNoSourceSchema(comment.name(), comment);
+                requireNoSourceSchema(comment.name(), comment.tag());
                 yield draft -> draft.commentOnSchema(comment.name(), comment.text());
             }
             case ViewCommand.CreateView create -> {
-                Name name = newName(
-                        create.name().schema().isEmpty()
-                                ? currentSchema()
-                                : create.name().schema(),
-                        create.name().name());
+                Name name = newName(schemaFor(create.name()), create.name().name());
                 StoredView.Query query = query(create);
                 yield draft ->
                         draft.createView(name, query, create.orReplace(), namespace.isSchemaAtSource(name.schema()));
             }
-            case ViewCommand.RenameView rename ->
-                existing(rename.name(), rename.ifExists(), rename)
-                        .map(old -> renameView(old, rename.newName()))
+            case ViewCommand.Rename rename ->
+                existing(rename.name(), "relation", rename.ifExists(), rename.tag())
+                        .map(old -> unchanged(old).andThen(rename(old, rename)))
                         .orElse(_ -> {});
-            case ViewCommand.DropViews drop -> {
+            case ViewCommand.RenameColumn rename ->
+                existing(rename.name(), "relation", rename.ifExists(), rename.tag())
+                        .<Consumer<Draft>>map(
+                                name -> draft -> draft.renameColumn(name, rename.column(), rename.newName()))
+                        .orElse(_ -> {});
+            case ViewCommand.Drop drop -> {
                 List<Name> names = drop.names().stream()
-                        .flatMap(name -> existing(name, drop.ifExists(), drop).stream())
+                        .flatMap(name -> existing(name, drop.sort().toString(), drop.ifExists(), drop.tag()).stream())
                         .toList();
-                yield draft -> draft.dropViews(names, drop.ifExists(), drop.cascade());
+                yield names.stream()
+                        .map(this::unchanged)
+                        .reduce(_ -> {}, Consumer::andThen)
+                        .andThen(draft -> draft.drop(drop.sort(), names, drop.ifExists(), drop.cascade()));
             }
-            case ViewCommand.CommentOnView comment -> {
-                Name name = existing(comment.name(), false, comment).orElseThrow();
-                yield draft -> draft.commentOnView(name, comment.column(), comment.text());
+            case ViewCommand.Comment comment -> {
+                Name name = existing(comment.name(), "relation", false, comment.tag())
+                        .orElseThrow();
+                yield draft -> draft.comment(name, comment.column(), comment.text());
             }
         };
     }
@@ -109,13 +113,40 @@ final class ViewChange {
         return draft -> draft.createSchema(create.name(), user, create.ifNotExists());
     }
 
-    private Consumer<Draft> renameView(Name old, Name wanted) {
-        Name name =
-                wanted.name().isEmpty() ? newName(wanted.schema(), old.name()) : newName(old.schema(), wanted.name());
-        return draft -> draft.renameView(old, name, namespace.isSchemaAtSource(name.schema()));
+    void requireDatabase(String database) {
+        if (!database.equals(client.database())) {
+            throw new PgException(
+                    SqlState.FEATURE_NOT_SUPPORTED, "cross-database references are not implemented: " + database);
+        }
     }
 
-    private StoredView.Query query(ViewCommand.CreateView create) {
+    /** If it is a table, requires that no other transaction writes it before this one commits. PostgreSQL would make that wait. */
+    Consumer<Draft> unchanged(Name name) {
+        StoredTable table = namespace.own().table(name).orElse(null);
+        if (table == null) {
+            return _ -> {};
+        }
+        List<StoredFile> files = standpoint.own().filesOf(table);
+        return draft -> draft.requireUnchanged(table, files);
+    }
+
+    private Consumer<Draft> rename(Name old, ViewCommand.Rename rename) {
+        Name wanted = rename.newName();
+        Name name =
+                wanted.name().isEmpty() ? newName(wanted.schema(), old.name()) : newName(old.schema(), wanted.name());
+        if (namespace.own().table(old).isPresent()) {
+            requireNoSourceSchema(name.schema(), rename.tag());
+        }
+        boolean inSourceSchema = namespace.isSchemaAtSource(name.schema());
+        return draft -> {
+            if (rename.sort() != Sort.TABLE) {
+                var _ = draft.changeable(old, rename.sort());
+            }
+            draft.rename(old, name, inSourceSchema);
+        };
+    }
+
+    StoredView.Query query(ViewCommand.CreateView create) {
         for (String option : create.options().keySet()) {
             if (!option.equals(INVOKER) && !option.equals(BARRIER)) {
                 throw PgException.unsupported("the option %s of a view".formatted(option));
@@ -161,9 +192,10 @@ final class ViewChange {
         }
     }
 
-    private static List<String> columns(List<String> given, List<String> ofQuery) {
+    /** The names of a query's columns, of which a statement may give the first. */
+    static List<String> columns(List<String> given, List<String> ofQuery) {
         if (given.size() > ofQuery.size()) {
-            throw new PgException(SqlState.SYNTAX_ERROR, "CREATE VIEW specifies more column names than columns");
+            throw new PgException(SqlState.SYNTAX_ERROR, "too many column names were specified");
         }
         Set<String> names = new LinkedHashSet<>();
         for (String name : Iterables.concat(given, Iterables.skip(ofQuery, given.size()))) {
@@ -175,26 +207,34 @@ final class ViewChange {
         return List.copyOf(names);
     }
 
-    private Optional<Name> existing(Name name, boolean ifExists, ViewCommand command) {
+    Optional<Name> existing(Name name, String what, boolean ifExists, String tag) {
         String schema =
                 name.schema().isEmpty() ? namespace.schemaOf(name.name(), path).orElse("") : name.schema();
-        if (namespace.own().hasView(schema, name.name())) {
+        if (namespace.own().has(schema, name.name())) {
             return Optional.of(new Name(schema, name.name()));
         } else if (namespace.isAtSource(schema, name.name()) || RelationNamespace.isReservedSchema(schema)) {
-            throw PgException.readOnly(command.tag());
+            throw PgException.readOnly(tag);
         } else if (!ifExists) {
-            throw Draft.noSuchView(name);
+            throw Draft.noSuch(what, name);
         }
-        client.notice(SqlState.SUCCESSFUL_COMPLETION, Draft.noSuchView(name).getMessage() + ", skipping");
+        client.notice(SqlState.SUCCESSFUL_COMPLETION, Draft.noSuch(what, name).getMessage() + ", skipping");
         return Optional.empty();
     }
 
-    private String currentSchema() {
-        return path.schemas().stream()
-                .filter(schema -> schema.equals(SearchPath.TEMPORARY) || namespace.hasSchema(schema, path))
-                .findFirst()
-                .orElseThrow(() ->
-                        new PgException(SqlState.INVALID_SCHEMA_NAME, "no schema has been selected to create in"));
+    /** Only the mirror's own schemas hold tables. */
+    Name newTable(Name written, String tag) {
+        requireNoSourceSchema(schemaFor(written), tag);
+        return newName(schemaFor(written), written.name());
+    }
+
+    private String schemaFor(Name created) {
+        return !created.schema().isEmpty()
+                ? created.schema()
+                : path.schemas().stream()
+                        .filter(schema -> schema.equals(SearchPath.TEMPORARY) || namespace.hasSchema(schema, path))
+                        .findFirst()
+                        .orElseThrow(() -> new PgException(
+                                SqlState.INVALID_SCHEMA_NAME, "no schema has been selected to create in"));
     }
 
     private Name newName(String schema, String name) {
@@ -220,10 +260,10 @@ final class ViewChange {
         }
     }
 
-    private void requireNoSourceSchema(String name, ViewCommand command) {
+    private void requireNoSourceSchema(String name, String tag) {
         if (!namespace.own().hasSchema(name)
                 && (namespace.isSchemaAtSource(name) || RelationNamespace.isReservedSchema(name))) {
-            throw PgException.readOnly(command.tag());
+            throw PgException.readOnly(tag);
         }
     }
 }

@@ -24,7 +24,8 @@ record Divisible(
 
     /** Empty if it has none. */
     static Optional<Divisible> of(QueryPlan plan) {
-        CompiledQuery compiled = plan.isRepeatable() ? plan.compiled().orElse(null) : null;
+        CompiledQuery compiled =
+                plan.isRepeatable() && !plan.readsOwnTable() ? plan.compiled().orElse(null) : null;
         if (compiled == null || compiled.foldingSteps().isEmpty()) {
             return Optional.empty();
         }

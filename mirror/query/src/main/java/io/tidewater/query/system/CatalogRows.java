@@ -9,7 +9,11 @@ import io.tidewater.companion.TemporaryRelation;
 import io.tidewater.dialect.CatalogIds;
 import io.tidewater.dialect.Relation;
 import io.tidewater.pgsql.lexer.Quoting;
+import io.tidewater.query.view.OwnRelation;
 import io.tidewater.query.view.OwnSchema;
+import io.tidewater.query.view.OwnState;
+import io.tidewater.query.view.StoredFile;
+import io.tidewater.query.view.StoredTable;
 import io.tidewater.query.view.StoredView;
 import io.tidewater.scan.snapshot.Snapshot;
 import io.tidewater.table.access.Rights;
@@ -94,6 +98,7 @@ public final class CatalogRows {
     private final List<TableSchema> feeds;
     private final List<SourceView> views;
     private final List<StoredView> ownViews;
+    private final List<StoredTable> ownTables;
     private final List<OwnSchema> ownSchemas;
     private final List<TemporaryRelation> temporaries;
     private final Supplier<KeyNames> keyNames;
@@ -135,6 +140,7 @@ public final class CatalogRows {
                 .toList();
         // A dump is a copy of the source.
         ownViews = forDump ? List.of() : namespace.own().views(rights.grants());
+        ownTables = forDump ? List.of() : namespace.own().tables(rights);
         ownSchemas = forDump ? List.of() : namespace.own().schemas(rights.grants());
         keyNames = Suppliers.memoize(() -> new KeyNames(
                 tables,
@@ -165,7 +171,6 @@ public final class CatalogRows {
                 entries.get().stream()
                         .filter(entry -> wanted.allows("attrelid", entry.oid()))
                         .forEach(entry -> addAttributes(entry, out));
-            case "tidewater_sizes" -> addSizes(snapshot.get(), out);
             default -> {
                 return filled.computeIfAbsent(catalog.name(), name -> {
                     fill(name, out);
@@ -335,22 +340,30 @@ public final class CatalogRows {
         }
     }
 
+    private Stream<OwnRelation> ownRelations() {
+        return Stream.concat(ownViews.stream(), ownTables.stream());
+    }
+
     private void addViewIds(SystemRows out) {
         views.forEach(view -> out.add()
                 .with("id", view.id())
                 .with("schema", view.heading().namespace())
                 .with("name", view.heading().name()));
-        ownViews.forEach(view -> out.add()
-                .with("id", view.id())
-                .with("schema", view.name().schema())
-                .with("name", view.name().name()));
+        ownRelations()
+                .forEach(view -> out.add()
+                        .with("id", view.id())
+                        .with("schema", view.name().schema())
+                        .with("name", view.name().name()));
     }
 
     /** Tools expect every view to have a definition, so those whose query is not at hand have a comment. */
     private void addViewQueries(SystemRows out) {
-        ownViews.forEach(view -> out.add()
-                .with("oid", Part.TABLE.oid(view.id()))
-                .with("query", texts.get().shows(view) ? " " + view.query().sql() + ";" : null));
+        Stream.concat(ownViews.stream(), ownTables.stream().flatMap(table -> table.queryAsView().stream()))
+                .forEach(view -> out.add()
+                        .with("oid", Part.TABLE.oid(view.id()))
+                        .with(
+                                "query",
+                                texts.get().shows(view) ? " " + view.query().sql() + ";" : null));
         views.forEach(view -> out.add()
                 .with("oid", Part.TABLE.oid(view.id()))
                 .with(
@@ -507,7 +520,10 @@ public final class CatalogRows {
     }
 
     /** The bytes of each table's target files, unless they would tell of what the user may not read. */
-    private void addSizes(Snapshot snapshot, SystemRows out) {
+    public void addSizes(Snapshot snapshot, OwnState own, SystemRows out) {
+        ownTables.forEach(table -> out.add()
+                .with("oid", Part.TABLE.oid(table.id()))
+                .with("bytes", StoredFile.bytesOf(own.filesOf(table))));
         // A partition has no files of its own, and what is not listed counts as empty.
         partitions
                 .get()
@@ -546,7 +562,7 @@ public final class CatalogRows {
         feeds.forEach(table -> schemas.add(table.namespace()));
         views.forEach(view -> schemas.add(view.heading().namespace()));
         ownSchemas.forEach(schema -> schemas.add(schema.name()));
-        ownViews.forEach(view -> schemas.add(view.name().schema()));
+        ownRelations().forEach(view -> schemas.add(view.name().schema()));
         temporaries.forEach(_ -> schemas.add(TemporaryRelation.SCHEMA));
         schemas.addAll(types.get().schemas());
         schemas.addAll(collations.get().schemas());
@@ -569,8 +585,10 @@ public final class CatalogRows {
     private void addComments(SystemRows out) {
         ownSchemas.forEach(schema ->
                 schema.comment().ifPresent(text -> addComment("pg_namespace", schemaOid(schema.name()), 0, text, out)));
-        ownViews.forEach(view -> view.comments()
-                .forEach((column, text) -> addComment("pg_class", Part.TABLE.oid(view.id()), column, text, out)));
+        ownRelations()
+                .forEach(view -> view.comments()
+                        .forEach((column, text) ->
+                                addComment("pg_class", Part.TABLE.oid(view.id()), column, text, out)));
         for (TableSchema table : tables) {
             SourceView.oidOf(table)
                     .ifPresent(oid -> addComments(
@@ -695,6 +713,20 @@ public final class CatalogRows {
             SourceView.Heading heading = view.heading();
             entries.add(new Entry(
                     Part.TABLE.oid(view.id()), heading.namespace(), heading.name(), 'v', () -> CatalogColumn.of(view)));
+        }
+        for (StoredTable table : ownTables) {
+            entries.add(new Entry(
+                    Part.TABLE.oid(table.id()),
+                    table.name().schema(),
+                    table.name().name(),
+                    'r',
+                    false,
+                    () -> CatalogColumn.of(table.schema()),
+                    Map.of(
+                            "relkind",
+                            table.query().isPresent() ? "m" : "r",
+                            "relispopulated",
+                            String.valueOf(table.populated()))));
         }
         for (StoredView view : ownViews) {
             entries.add(new Entry(

@@ -6,6 +6,7 @@ import com.google.common.cache.LoadingCache;
 import io.tidewater.dialect.Relation;
 import io.tidewater.pgsql.type.Field;
 import io.tidewater.query.system.CatalogRows.Part;
+import io.tidewater.query.view.StoredTable;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
@@ -29,7 +30,11 @@ final class ColumnOrigins {
 
     private Map<String, Field.Origin> list(Relation relation) {
         Mirrored table = namespace.mirrored(relation);
-        if (table != null) {
+        Optional<StoredTable> own = namespace.own().table(relation);
+        if (own.isPresent()) {
+            return byName(
+                    Part.TABLE.oid(own.get().id()), CatalogColumn.of(own.get().schema()));
+        } else if (table != null) {
             return table.feed()
                     ? byName(Part.FEED.oid(table.schema()), CatalogColumn.of(table.columns()))
                     : byName(Part.TABLE.oid(table.schema()), CatalogColumn.of(table.schema()));

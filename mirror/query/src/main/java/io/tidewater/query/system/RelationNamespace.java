@@ -24,6 +24,7 @@ import io.tidewater.pgsql.lexer.TypeName;
 import io.tidewater.pgsql.settings.Convention;
 import io.tidewater.pgsql.type.Field;
 import io.tidewater.query.view.OwnObjects;
+import io.tidewater.query.view.StoredTable;
 import io.tidewater.query.view.StoredView;
 import io.tidewater.table.access.Grants;
 import io.tidewater.table.access.Rights;
@@ -146,6 +147,12 @@ public final class RelationNamespace {
                     ? new Rights(Grants.OWNER, rights.access(), Optional.empty())
                     : rights.withoutGrants();
             return new View(namespace, database, ownPath, lent, appliesPolicies, false, true, 0);
+        }
+
+        @Override
+        public boolean isOwn(Relation relation) {
+            return relation instanceof Relation.OwnView
+                    || namespace.own.table(relation).isPresent();
         }
 
         @Override
@@ -372,6 +379,7 @@ public final class RelationNamespace {
         @Override
         public Optional<String> tableOid(Relation.Table table) {
             return Optional.ofNullable(namespace.mirrored(table))
+                    .filter(_ -> !isOwn(table))
                     .filter(found -> !found.feed() && !rights.goesBySource(Rights.Target.of(found.schema())))
                     .map(found -> found.isPartitioned()
                             ? MirroredPartition.oidOfRow(found.schema(), namespace.partitions())
@@ -485,6 +493,10 @@ public final class RelationNamespace {
     /** What a relation from {@link #catalog} stands for, or null if it is a system table. */
     public @Nullable Mirrored mirrored(Relation relation) {
         QualifiedName name = QualifiedName.of(relation);
+        Optional<StoredTable> created = own.table(relation);
+        if (created.isPresent()) {
+            return new Mirrored(created.get().schema(), false);
+        }
         return relation.equals(systemSchema().relation(name)) ? null : mirrored.get(name);
     }
 
@@ -510,6 +522,10 @@ public final class RelationNamespace {
     /** Gives the error for rights that do not cover the table, feed or view of this name. */
     public Function<Rights, Optional<PgException>> rule(String schema, String name) {
         var qualified = new QualifiedName(schema, name);
+        StoredTable kept = own.unhiddenTable(qualified).orElse(null);
+        if (kept != null) {
+            return rights -> own.denial(kept, rights);
+        }
         StoredView created =
                 own.find(qualified).filter(_ -> !isAtSource(schema, name)).orElse(null);
         if (created != null) {
@@ -570,7 +586,7 @@ public final class RelationNamespace {
         return path.firstWith(name, schema -> {
             var qualified = new QualifiedName(schema, name);
             return isAtSource(schema, name)
-                    || own.hasView(schema, name)
+                    || own.has(schema, name)
                     || (showsSystemSchema(schema, path) && system(qualified) != null);
         });
     }
@@ -609,7 +625,8 @@ public final class RelationNamespace {
         Optional<Relation> view = views.find(name)
                 .map(inForce)
                 .<Relation>map(views::relation)
-                .or(() -> own.find(name).map(StoredView::relation));
+                .or(() -> own.find(name).map(StoredView::relation))
+                .or(() -> own.unhiddenTable(name).map(kept -> new Mirrored(kept.schema(), false).relation()));
         if (view.isPresent()) {
             return view;
         }

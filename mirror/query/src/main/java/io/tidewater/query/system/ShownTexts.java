@@ -44,6 +44,7 @@ final class ShownTexts {
                     new QualifiedName(view.heading().namespace(), view.heading().name()), view.id());
         }
         namespace.own().views(rights.grants()).forEach(view -> idsByName.put(OwnViews.nameOf(view), view.id()));
+        namespace.own().tables(rights).forEach(table -> idsByName.put(OwnViews.nameOf(table), table.id()));
         namespace.partitions().stream()
                 .filter(each -> each.isOpenTo(rights) && rights.allows(each.table(), Rights.Use.QUERY))
                 .forEach(each -> ids.put(each.source().oid(), each.table().id()));
@@ -89,7 +90,7 @@ final class ShownTexts {
                     Integer id = idsByName.get(name);
                     return id != null
                             ? namesNoClosedColumn(id, view.query().sql())
-                            : !namespace.own().hasView(name.schema(), name.name())
+                            : !namespace.own().has(name.schema(), name.name())
                                     && namespace
                                             .rule(name.schema(), name.name())
                                             .apply(rights)

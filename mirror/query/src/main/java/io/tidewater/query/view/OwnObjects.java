@@ -7,10 +7,16 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
-/** All the schemas and views that users have created in the mirror. */
-public record OwnObjects(int nextId, List<OwnSchema> schemas, List<StoredView> views) {
-    public static final OwnObjects NONE = new OwnObjects(Grants.OWN_IDS.lowerEndpoint(), List.of(), List.of());
+/** All the schemas, views and tables that users have created in the mirror. */
+public record OwnObjects(int nextId, List<OwnSchema> schemas, List<StoredView> views, List<StoredTable> tables) {
+    public static final OwnObjects NONE =
+            new OwnObjects(Grants.OWN_IDS.lowerEndpoint(), List.of(), List.of(), List.of());
+
+    public Stream<OwnRelation> relations() {
+        return Stream.concat(views.stream(), tables.stream());
+    }
 
     /** A schema that is given to a user counts as granted by its id. */
     public Grants addedTo(User user) {

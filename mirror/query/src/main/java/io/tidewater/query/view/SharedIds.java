@@ -99,7 +99,7 @@ public final class SharedIds {
 
     private AccessList parted(AccessList list, OwnObjects own) {
         IntPredicate isAmbiguous = isAmbiguous(own);
-        Set<Integer> views = own.views().stream().map(StoredView::id).collect(Collectors.toSet());
+        Set<Integer> views = own.relations().map(OwnRelation::id).collect(Collectors.toSet());
         UnaryOperator<Set<Integer>> followed = ids -> ids.stream()
                 .filter(id -> !isAmbiguous.test(id))
                 .flatMap(id -> views.contains(id) ? Stream.of(id, id + SHIFT) : Stream.of(id))
@@ -129,6 +129,9 @@ public final class SharedIds {
                                 .toList(),
                         own.views().stream()
                                 .map(view -> view.withId(view.id() + SHIFT))
+                                .toList(),
+                        own.tables().stream()
+                                .map(table -> table.with(table.id() + SHIFT, table.name(), table.comments()))
                                 .toList());
     }
 }

@@ -1,11 +1,12 @@
 package io.tidewater.query.view;
 
 import io.tidewater.dialect.Relation.Name;
+import io.tidewater.query.view.OwnRelation.Sort;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 
-/** A statement about the mirror's own schemas or views. A name's schema is empty where the search path is to supply it. */
+/** A statement about the mirror's own schemas or relations that writes no rows. A name's schema is empty where the search path is to supply it. */
 public sealed interface ViewCommand {
     String tag();
 
@@ -23,12 +24,14 @@ public sealed interface ViewCommand {
             implements ViewCommand {}
 
     /** @param newName the part that stays is empty */
-    record RenameView(String tag, Name name, boolean ifExists, Name newName) implements ViewCommand {}
+    record Rename(String tag, Sort sort, Name name, boolean ifExists, Name newName) implements ViewCommand {}
 
-    record DropViews(String tag, List<Name> names, boolean ifExists, boolean cascade) implements ViewCommand {}
-
-    record CommentOnView(String tag, Name name, Optional<String> column, Optional<String> text)
+    record RenameColumn(String tag, Name name, boolean ifExists, String column, String newName)
             implements ViewCommand {}
+
+    record Drop(String tag, Sort sort, List<Name> names, boolean ifExists, boolean cascade) implements ViewCommand {}
+
+    record Comment(String tag, Name name, Optional<String> column, Optional<String> text) implements ViewCommand {}
 
     /** One with a name that begins with a database's. */
     record InDatabase(String tag, String database, ViewCommand command) implements ViewCommand {}

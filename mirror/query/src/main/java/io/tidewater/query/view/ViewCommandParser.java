@@ -1,23 +1,24 @@
 package io.tidewater.query.view;
 
+import com.google.common.base.Ascii;
 import io.tidewater.dialect.Relation.Name;
 import io.tidewater.pgsql.lexer.TokenCursor;
-import java.util.ArrayList;
+import io.tidewater.query.view.OwnRelation.Sort;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Parses a {@link ViewCommand}. */
 public final class ViewCommandParser {
     private final TokenCursor tokens;
-    private final Set<String> databases = new HashSet<>();
+    private final NameReader names;
 
     private ViewCommandParser(TokenCursor tokens) {
         this.tokens = tokens;
+        names = new NameReader(tokens);
     }
 
     /** Empty, with the cursor where it was, for any other statement. */
@@ -30,7 +31,7 @@ public final class ViewCommandParser {
             return Optional.empty();
         }
         tokens.expectEnd();
-        for (String database : parser.databases) {
+        for (String database : parser.names.databases()) {
             command = new ViewCommand.InDatabase(command.tag(), database, command);
         }
         return Optional.of(command);
@@ -47,19 +48,15 @@ public final class ViewCommandParser {
             boolean ifExists = ifExists();
             return new ViewCommand.DropSchemas(
                     "DROP SCHEMA", tokens.commaSeparated(tokens::expectName), ifExists, cascades());
-        } else if (tokens.acceptKeywords("drop", "view")) {
-            boolean ifExists = ifExists();
-            return new ViewCommand.DropViews(
-                    "DROP VIEW", tokens.commaSeparated(() -> name(parts())), ifExists, cascades());
+        } else if (tokens.acceptKeyword("drop")) {
+            return sort().map(this::drop).orElse(null);
         } else if (tokens.acceptKeywords("alter", "schema")) {
             String name = tokens.expectName();
             return tokens.acceptKeywords("rename", "to")
                     ? new ViewCommand.RenameSchema("ALTER SCHEMA", name, tokens.expectName())
                     : null;
-        } else if (tokens.acceptKeywords("alter", "view")) {
-            return rename("ALTER VIEW");
-        } else if (tokens.acceptKeywords("alter", "table")) {
-            return rename("ALTER TABLE");
+        } else if (tokens.acceptKeyword("alter")) {
+            return sort().map(this::rename).orElse(null);
         }
         return tokens.acceptKeywords("comment", "on") ? comment() : null;
     }
@@ -73,7 +70,7 @@ public final class ViewCommandParser {
     }
 
     private @Nullable ViewCommand createView(boolean orReplace) {
-        Name name = name(parts());
+        Name name = names.next();
         if (name.schema().equals("pg_temp")) {
             return null;
         }
@@ -100,32 +97,50 @@ public final class ViewCommandParser {
                 " ".repeat(start) + tokens.sql().substring(start, end));
     }
 
-    private @Nullable ViewCommand rename(String tag) {
+    private Optional<Sort> sort() {
+        return Stream.of(Sort.values())
+                .filter(sort -> tokens.acceptKeywords(sort.toString().split(" ", -1)))
+                .findFirst();
+    }
+
+    private ViewCommand drop(Sort sort) {
+        boolean ifExists = ifExists();
+        return new ViewCommand.Drop(
+                Ascii.toUpperCase("drop " + sort), sort, tokens.commaSeparated(names::next), ifExists, cascades());
+    }
+
+    private @Nullable ViewCommand rename(Sort sort) {
+        String tag = Ascii.toUpperCase("alter " + sort);
         boolean ifExists = ifExists();
         tokens.acceptKeyword("only");
         if (!tokens.peekName()) {
             return null;
         }
-        Name name = name(parts());
+        Name name = names.next();
         if (tokens.acceptKeywords("rename", "to")) {
-            return new ViewCommand.RenameView(tag, name, ifExists, new Name("", tokens.expectName()));
+            return new ViewCommand.Rename(tag, sort, name, ifExists, new Name("", tokens.expectName()));
+        } else if (tokens.acceptKeyword("rename") && !tokens.peekKeyword("constraint")) {
+            tokens.acceptKeyword("column");
+            String column = tokens.expectName();
+            tokens.expectKeyword("to");
+            return new ViewCommand.RenameColumn(tag, name, ifExists, column, tokens.expectName());
         }
         return tokens.acceptKeywords("set", "schema")
-                ? new ViewCommand.RenameView(tag, name, ifExists, new Name(tokens.expectName(), ""))
+                ? new ViewCommand.Rename(tag, sort, name, ifExists, new Name(tokens.expectName(), ""))
                 : null;
     }
 
     private @Nullable ViewCommand comment() {
         if (tokens.acceptKeyword("schema")) {
             return new ViewCommand.CommentOnSchema("COMMENT", tokens.expectName(), commentText());
-        } else if (tokens.acceptKeyword("view")) {
-            return new ViewCommand.CommentOnView("COMMENT", name(parts()), Optional.empty(), commentText());
+        } else if (sort().isPresent()) {
+            return new ViewCommand.Comment("COMMENT", names.next(), Optional.empty(), commentText());
         } else if (!tokens.acceptKeyword("column")) {
             return null;
         }
-        List<String> parts = parts();
+        List<String> parts = names.parts();
         String column = parts.removeLast();
-        return new ViewCommand.CommentOnView("COMMENT", name(parts), Optional.of(column), commentText());
+        return new ViewCommand.Comment("COMMENT", names.name(parts), Optional.of(column), commentText());
     }
 
     private Optional<String> commentText() {
@@ -141,22 +156,5 @@ public final class ViewCommandParser {
 
     private boolean cascades() {
         return !tokens.acceptKeyword("restrict") && tokens.acceptKeyword("cascade");
-    }
-
-    private List<String> parts() {
-        List<String> parts = new ArrayList<>(List.of(tokens.expectName()));
-        while (tokens.acceptSymbol(".")) {
-            parts.add(tokens.expectIdentifier());
-        }
-        return parts;
-    }
-
-    private Name name(List<String> parts) {
-        if (parts.isEmpty() || parts.size() > 3) {
-            throw tokens.syntaxError();
-        } else if (parts.size() == 3) {
-            databases.add(parts.getFirst());
-        }
-        return new Name(parts.size() == 1 ? "" : parts.get(parts.size() - 2), parts.getLast());
     }
 }

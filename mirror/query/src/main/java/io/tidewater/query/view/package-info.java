@@ -1,2 +1,2 @@
-/** The schemas and views that users create in the mirror: their statements, rules and stored form. */
+/** The schemas, views and tables that users create in the mirror, and the record that holds them. */
 package io.tidewater.query.view;

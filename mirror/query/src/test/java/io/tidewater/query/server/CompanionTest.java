@@ -342,7 +342,7 @@ class CompanionTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"INSERT INTO numbers VALEUS (1), 25006", "SELECT 1 FOR UPDTE, 0A000"})
+    @CsvSource({"CREATE SEQUENCE s CASH 1, 25006", "SELECT 1 FOR UPDTE, 0A000"})
     void withoutTheProgramsNothingLastsAheadOfAStatementWhoseSyntaxIsNotChecked(
             String statement, String state, @TempDir Path own) throws SQLException {
         try (var node = new TestServer(own, Map.of("companion.programs", own.toString()));

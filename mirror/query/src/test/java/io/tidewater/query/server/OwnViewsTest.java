@@ -155,7 +155,7 @@ class OwnViewsTest {
             DROP VIEW numbers | 25006
             DROP SCHEMA public CASCADE | 25006
             ALTER TABLE numbers RENAME TO figures | 25006
-            CREATE TABLE m.kept AS TABLE numbers | 25006
+            CREATE TABLE kept AS TABLE numbers | 25006
             BEGIN READ ONLY; DROP VIEW m.total | 25006
             CREATE SCHEMA m | 42P06
             CREATE SCHEMA public | 42P06

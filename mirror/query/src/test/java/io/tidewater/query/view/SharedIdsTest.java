@@ -40,7 +40,8 @@ class SharedIdsTest {
         views.update(_ -> new OwnObjects(
                 NEXT,
                 List.of(new OwnSchema(OF_A_SCHEMA, "m", Optional.empty(), Optional.empty())),
-                List.of(view(ALONE), view(OF_A_COPY), view(SHARED))));
+                List.of(view(ALONE), view(OF_A_COPY), view(SHARED)),
+                List.of()));
         grant(Set.of(ALONE, OF_A_COPY, SHARED, OF_A_DROPPED_VIEW, OF_A_SCHEMA, NEXT));
         List<Integer> ofNewTables = List.of(SHARED, OF_A_DROPPED_VIEW, OF_A_SCHEMA, NEXT);
         var ids = new SharedIds(
@@ -66,7 +67,7 @@ class SharedIdsTest {
 
     @Test
     void theGrantOfATableThatHasLeftOpensNoViewAndTheReverse() {
-        views.update(_ -> new OwnObjects(NEXT, List.of(), List.of(view(ALONE), view(SHARED))));
+        views.update(_ -> new OwnObjects(NEXT, List.of(), List.of(view(ALONE), view(SHARED)), List.of()));
         grant(Set.of(ALONE, SHARED, NEXT));
 
         new SharedIds(List.of(table(Grants.OWN_IDS.upperEndpoint() + 1, 1)), List.of()).part(users, views);
@@ -79,7 +80,7 @@ class SharedIdsTest {
 
     @Test
     void aGrantOfAFeedThatMayMeanEitherEndsToo() {
-        views.update(_ -> new OwnObjects(NEXT, List.of(), List.of(view(ALONE), view(SHARED))));
+        views.update(_ -> new OwnObjects(NEXT, List.of(), List.of(view(ALONE), view(SHARED)), List.of()));
         Selection feeds = Selection.ofTables(Set.of(1, SHARED));
         users.update(list -> list.with(new User(new UUID(0, 1), "ana", "", "", new Grants(Selection.NONE, feeds))));
 
