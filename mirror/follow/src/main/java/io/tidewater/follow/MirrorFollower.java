@@ -2,6 +2,7 @@ package io.tidewater.follow;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.Ascii;
 import com.google.common.collect.Comparators;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.tidewater.base.ClusterConfig;
@@ -32,6 +33,7 @@ import io.tidewater.objects.StoreException;
 import io.tidewater.scan.Cancellation;
 import io.tidewater.scan.cache.BoundedCache;
 import io.tidewater.scan.cache.CacheExpiry;
+import io.tidewater.scan.cache.Cargo;
 import io.tidewater.scan.cache.LogHeads;
 import io.tidewater.scan.cache.Storage;
 import io.tidewater.scan.index.BucketRanks;
@@ -488,6 +490,11 @@ public final class MirrorFollower implements Mirror, AutoCloseable {
         metrics.watch("tail_bytes", caches, now -> now.tails().bytes());
         metrics.watch("fetches_total", storage::fetches);
         metrics.watch("fetched_bytes_total", storage::bytesFetched);
+        for (Cargo cargo : Cargo.values()) {
+            metrics.watch(
+                    "fetched_%s_bytes_total".formatted(Ascii.toLowerCase(cargo.name())),
+                    () -> storage.bytesFetched(cargo));
+        }
         agreeing.map(Agreeing::agreement).ifPresent(agreement -> {
             metrics.watch("membership_number", () -> agreement.membership().number());
             metrics.watch("member", () -> agreement.membership().settled().contains(agreement.self()) ? 1 : 0);

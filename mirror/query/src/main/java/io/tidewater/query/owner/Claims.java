@@ -19,6 +19,9 @@ import java.util.stream.IntStream;
  * next node's, and all come first equally often. The same spreads each node's buckets evenly over their second owners.
  */
 final class Claims {
+    /** So many buckets in a row have the same hashes. One alone is too little of a new run to be worth a request. */
+    private static final int NEIGHBOURS = 8;
+
     private final Set<String> nodes;
     private final String[] firsts = new String[Labels.BUCKETS];
     private final String[] seconds = new String[Labels.BUCKETS];
@@ -75,6 +78,6 @@ final class Claims {
     }
 
     private static long hash(int bucket, String node) {
-        return Words.mix(bucket ^ Words.mix(node.hashCode())) >> 1;
+        return Words.mix((bucket / NEIGHBOURS) ^ Words.mix(node.hashCode())) >> 1;
     }
 }

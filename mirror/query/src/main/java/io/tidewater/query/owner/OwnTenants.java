@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Tells a node which buckets of tenants to keep the pages of, and has it take them over once it does. Nothing is handed over when it
- * stops: the nodes that come second for its buckets keep their small tenants anyway, and fetch the rest once it has been gone for a minute.
+ * stops: the nodes that come second for its buckets keep their smallest tenants anyway. They fetch more at once, and the rest after a minute.
  */
 public final class OwnTenants implements AutoCloseable {
     private static final Duration PAUSE = Duration.ofMillis(250);
@@ -31,7 +31,9 @@ public final class OwnTenants implements AutoCloseable {
     /** A restart takes less. Heirs that fetched its buckets at once would drop gigabytes of their own for them, and then fetch those again. */
     private static final Duration LONGEST_ABSENCE = Duration.ofMinutes(1);
 
-    private record Rivalry(Claims claims, List<String> present) {}
+    private static final Duration SHORTEST_ABSENCE = Duration.ofSeconds(1);
+
+    private record Rivalry(Claims claims, List<String> present, List<String> serving) {}
 
     private final ThisNode self;
     private final QueryPeers peers;
@@ -46,6 +48,9 @@ public final class OwnTenants implements AutoCloseable {
     private @Nullable Rivalry rivalry;
     private BucketRanks amongRivals = BucketRanks.ALL;
     private long unableNanos;
+    /** Whether it has seen no peer with a share. Whichever took over first would then get all tenants, and have the pages of few. */
+    private boolean allWereCold;
+
     private volatile boolean closed;
 
     /** @param own see {@link io.tidewater.follow.Mirror#own} */
@@ -81,14 +86,22 @@ public final class OwnTenants implements AutoCloseable {
         int share = self.standing().share();
         long now = environment.nanoTime();
         boolean hasPages = own.apply(ranks()).equals(OptionalLong.of(0));
+        List<QueryPeer> serving = peers.connected().stream()
+                .filter(peer -> peer.standing().serving())
+                .toList();
+        boolean anyHasShare = serving.stream().anyMatch(peer -> peer.standing().share() > 0);
+        allWereCold |= !serving.isEmpty() && !anyHasShare;
         if (!canAnswer) {
             unableNanos = now;
-        } else if (share > 0 || hasPages || now - unableNanos >= LONGEST_TAKEOVER.toNanos()) {
+        } else if (share > 0
+                || hasPages
+                || (allWereCold && anyHasShare)
+                || now - unableNanos >= LONGEST_TAKEOVER.toNanos()) {
             self.takeShare(Math.min(Standing.WHOLE_SHARE, share + SHARE_TAKEN));
         }
     }
 
-    private List<String> presentNodes() {
+    private List<String> nodesSeenWithin(Duration time) {
         long now = environment.nanoTime();
         for (QueryPeer peer : peers.connected()) {
             if (peer.standing().serving() || !seenNanos.containsKey(peer.name())) {
@@ -98,7 +111,7 @@ public final class OwnTenants implements AutoCloseable {
         return Stream.concat(
                         Stream.of(self.name()),
                         seenNanos.entrySet().stream()
-                                .filter(seen -> now - seen.getValue() < LONGEST_ABSENCE.toNanos())
+                                .filter(seen -> now - seen.getValue() < time.toNanos())
                                 .map(Map.Entry::getKey))
                 .toList();
     }
@@ -107,10 +120,12 @@ public final class OwnTenants implements AutoCloseable {
         if (!division.isInForce()) {
             return BucketRanks.ALL;
         }
-        var now = new Rivalry(owners.claims(), presentNodes());
+        var now = new Rivalry(owners.claims(), nodesSeenWithin(LONGEST_ABSENCE), nodesSeenWithin(SHORTEST_ABSENCE));
         if (!now.equals(rivalry)) {
             rivalry = now;
-            amongRivals = now.claims.ranksOf(self.name(), now.present);
+            amongRivals = now.claims
+                    .ranksOf(self.name(), now.present)
+                    .standingIn(now.claims.ranksOf(self.name(), now.serving));
         }
         return amongRivals;
     }

@@ -78,6 +78,17 @@ class OwnTenantsTest {
     }
 
     @Test
+    void nodesThatHaveAllStartedEmptyTakeOverTogether() {
+        lackingBytes = OptionalLong.of(1);
+        others.forEach(peer -> peer.standing = new Standing(true, 0, 0));
+        assertThat(shareAfter(Duration.ofSeconds(30))).isZero();
+
+        others.getFirst().standing = Standing.WHOLE;
+
+        assertThat(shareAfter(Duration.ofSeconds(1))).isPositive();
+    }
+
+    @Test
     void itKeepsItsOwnBucketsAndThoseOfANodeThatHasBeenGoneForAMinute() {
         var claims = new Claims(Set.of("query-1", "query-2", "query-3"));
         BucketRanks amongAll = claims.ranksOf("query-1", List.of("query-1", "query-2", "query-3"));
@@ -85,7 +96,9 @@ class OwnTenantsTest {
 
         others.getLast().standing = Standing.ABSENT;
         var _ = shareAfter(Duration.ofSeconds(59));
-        assertThat(kept).isEqualTo(amongAll);
+        assertThat(kept)
+                .isEqualTo(amongAll.standingIn(claims.ranksOf("query-1", List.of("query-1", "query-2"))))
+                .isNotIn(amongAll, claims.ranksOf("query-1", List.of("query-1", "query-2")));
         var _ = shareAfter(Duration.ofSeconds(1));
 
         assertThat(kept)

@@ -45,6 +45,7 @@ public final class CachedBytes implements FileBytes {
     private final Storage storage;
     private final UUID history;
     private final DataFile file;
+    private final Cargo cargo;
     private final BiFunction<BoundedCache, ByteRange, Slot<Block>> slots;
     private final Supplier<HashCode> identity = Suppliers.memoize(this::identity);
     private final NavigableMap<Integer, Span> spans = new TreeMap<>();
@@ -55,7 +56,12 @@ public final class CachedBytes implements FileBytes {
 
     /** @param recent see {@link BoundedCache#newSlot(BooleanSupplier)} */
     public CachedBytes(Storage storage, DataFile file, BooleanSupplier recent) {
-        this(storage, file, (cache, _) -> cache.newSlot(recent));
+        this(storage, file, Cargo.of(file.object()), (cache, _) -> cache.newSlot(recent));
+    }
+
+    /** For a part of an index. */
+    public static CachedBytes ofPages(Storage storage, DataFile part) {
+        return new CachedBytes(storage, part, Cargo.MISSED_PAGES, (cache, _) -> cache.newSlot());
     }
 
     /** The disk cache shelters its bytes for as long as it is recent. */
@@ -63,13 +69,16 @@ public final class CachedBytes implements FileBytes {
         return new CachedBytes(
                 storage,
                 file,
+                Cargo.of(file.object()),
                 (cache, _) -> cache.equals(storage.disk()) ? cache.newShelteredSlot(recent) : cache.newSlot(recent));
     }
 
-    private CachedBytes(Storage storage, DataFile file, BiFunction<BoundedCache, ByteRange, Slot<Block>> slots) {
+    private CachedBytes(
+            Storage storage, DataFile file, Cargo cargo, BiFunction<BoundedCache, ByteRange, Slot<Block>> slots) {
         this.storage = storage;
         history = storage.history();
         this.file = file;
+        this.cargo = cargo;
         this.slots = slots;
         if (size() > MAX_IN_MEMORY_BYTES) {
             storage.claimLeftBlocks(identity).forEach(this::adopt);
@@ -156,7 +165,8 @@ public final class CachedBytes implements FileBytes {
                         .filter(range -> !holds(range.from(), range.length()))
                         .map(range -> new PassingBytes.Fetch(
                                 range,
-                                storage.fetchPassing(key(), offset() + range.from(), range.length(), readers > 0)))
+                                storage.fetchPassing(
+                                        cargo, key(), offset() + range.from(), range.length(), readers > 0)))
                         .collect(Collectors.toCollection(CopyOnWriteArrayList::new)));
     }
 
@@ -258,7 +268,7 @@ public final class CachedBytes implements FileBytes {
     }
 
     private byte[] fetch(ByteRange range) {
-        return storage.fetch(key(), offset() + range.from(), range.length());
+        return storage.fetch(cargo, key(), offset() + range.from(), range.length());
     }
 
     private Block hold(Span span, byte[] bytes) {

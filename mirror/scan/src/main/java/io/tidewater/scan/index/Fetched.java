@@ -1,6 +1,7 @@
 package io.tidewater.scan.index;
 
 import io.tidewater.scan.cache.BoundedCache;
+import io.tidewater.scan.cache.Cargo;
 import io.tidewater.scan.cache.Storage;
 import io.tidewater.scan.cache.Waits;
 import io.tidewater.table.state.Extent;
@@ -47,7 +48,8 @@ final class Fetched<T> {
 
     private Held<T> load() {
         return slot.get(() -> {
-            T value = decoder.apply(storage.fetch(extent.object(), extent.offset(), extent.length()));
+            T value =
+                    decoder.apply(storage.fetch(Cargo.DIRECTORIES, extent.object(), extent.offset(), extent.length()));
             return new Held<>(value, weigher.applyAsLong(value));
         });
     }

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Opens some pages for any number of threads, and fetches ahead of them those that the node does not keep. A few are asked for at
  * once, so that a miss costs one round of requests. For more, it stays as far ahead as its readers have come, up to a limit.
+ * It starts only when they need the first, since a list often ends among the newest pages, which even a huge tenant's owner keeps.
  */
 public final class PageFetch {
     /** Up to so much is asked for at once, and ahead of what scans ask for. */
@@ -56,6 +57,8 @@ public final class PageFetch {
     private final List<Stretch> stretches;
     private final boolean small;
     private final boolean passes;
+    private final @Nullable IndexUse use;
+    private volatile int oldestAge = -1;
     private int reached;
     private int started;
     private long reachedBytes;
@@ -63,11 +66,12 @@ public final class PageFetch {
     private int requestsAhead;
 
     PageFetch(Storage storage, PageList pages, List<Column> columns) {
-        this(storage, pages, columns, 1);
+        this(storage, pages, columns, 1, null);
     }
 
     /** @param weight how many times their size they count */
-    PageFetch(Storage storage, PageList pages, List<Column> columns, int weight) {
+    PageFetch(Storage storage, PageList pages, List<Column> columns, int weight, @Nullable IndexUse use) {
+        this.use = use;
         this.pages = pages;
         this.columns = columns;
         stretches = lacking();
@@ -77,7 +81,9 @@ public final class PageFetch {
         }
         small = bytes <= SMALL_BYTES;
         passes = !small && passes(weight * bytes, storage);
-        fetchAhead();
+        if (small || (!passes && stretches.getFirst().first == 0)) {
+            fetchAhead();
+        }
     }
 
     static boolean passes(long bytes, Storage storage) {
@@ -90,7 +96,7 @@ public final class PageFetch {
             if (!pages.part(first).hasDictionariesAtHand()) {
                 pages.part(first).fetchDictionariesSoon();
             }
-            if (!pages.isLocal(first)) {
+            if (!pages.isLocal(first, columns)) {
                 while (end < pages.size() && continues(first, end)) {
                     end++;
                 }
@@ -105,7 +111,7 @@ public final class PageFetch {
         Directory directory = pages.directory(first);
         return pages.part(next).equals(pages.part(first))
                 && Math.abs(pages.page(next) - pages.page(next - 1)) == 1
-                && !pages.isLocal(next)
+                && !pages.isLocal(next, columns)
                 && next - first < MOST_REQUESTS_AHEAD
                 && Math.abs(directory.offset(pages.page(next)) - directory.offset(pages.page(first)))
                         <= MOST_REQUEST_BYTES;
@@ -123,7 +129,7 @@ public final class PageFetch {
             return List.of(new ByteRange(from, to));
         }
         return ByteRange.covering(
-                IntStream.range(first, end).boxed().flatMap(i -> pages.part(i).ranges(pages.page(i), columns).stream()),
+                IntStream.range(first, end).boxed().flatMap(i -> pages.lacking(i, columns)),
                 ByteRange.CHEAP_GAP_BYTES,
                 MOST_REQUEST_BYTES);
     }
@@ -140,7 +146,18 @@ public final class PageFetch {
 
     /** Opens the list's page for reading the columns that were named. Pages should be asked for in about their order. */
     public void open(int i, PageReader reader) {
-        pages.part(i).open(pages.page(i), columns, small ? null : reach(i), reader);
+        if (use != null && oldestAge < IndexUse.AGES - 1) {
+            int age = use.scale().ageOf(pages.directory(i), pages.page(i));
+            if (age > oldestAge) {
+                note(use, age);
+            }
+        }
+        pages.part(i).open(pages.page(i), columns, small || i < stretches.getFirst().first ? null : reach(i), reader);
+    }
+
+    private synchronized void note(IndexUse counts, int age) {
+        counts.note(columns, oldestAge, age);
+        oldestAge = Math.max(oldestAge, age);
     }
 
     private synchronized @Nullable ByteSource reach(int i) {

@@ -20,6 +20,9 @@ sealed interface PageFile {
 
     void write(int offset, byte[] bytes, int at, int length) throws IOException;
 
+    /** Writes the last bytes of a file that outlives the process. */
+    default void end(int offset, byte[] bytes) throws IOException {}
+
     /** What it has stays on disk. */
     default void close() {}
 
@@ -29,6 +32,9 @@ sealed interface PageFile {
     record InMemory(byte[] bytes) implements PageFile {
         @Override
         public boolean read(int offset, int length, byte[] into) {
+            if (offset + length > bytes.length) {
+                return false;
+            }
             System.arraycopy(bytes, offset, into, 0, length);
             return true;
         }
@@ -88,6 +94,12 @@ sealed interface PageFile {
                 unsynced.set(0);
                 channel.force(false);
             }
+        }
+
+        @Override
+        public void end(int offset, byte[] bytes) throws IOException {
+            write(offset, bytes, 0, bytes.length);
+            channel.truncate((long) offset + bytes.length);
         }
 
         /** The interrupt of one reader closes a channel for all. */

@@ -1,22 +1,22 @@
 package io.tidewater.scan.index;
 
 import io.tidewater.base.Environment;
+import io.tidewater.scan.cache.Cargo;
 import io.tidewater.scan.cache.Storage;
 import io.tidewater.scan.index.KeepPlan.Candidate;
 import io.tidewater.table.codec.CorruptDataException;
-import io.tidewater.table.page.BoundsOfPages;
-import io.tidewater.table.page.Directory;
+import io.tidewater.table.parquet.ByteRange;
 import io.tidewater.table.parquet.DataFile;
 import io.tidewater.table.parquet.MissingFileException;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -32,12 +32,8 @@ final class PageFiller {
     /** A request costs about as much as receiving this many bytes that are not wanted. */
     private static final int MOST_GAP_BYTES = 64 << 10;
 
-    /** The pages of a part from one up to another, of which those that are wanted will be kept. */
-    private record Request(StoredPart part, Directory directory, int first, int end, BitSet wanted) {
-        int length() {
-            return directory.offset(end) - directory.offset(first);
-        }
-    }
+    /** A range of a part, of which the bytes that are wanted will be kept. */
+    private record Request(StoredPart part, ByteRange range, ByteSet wanted) {}
 
     /**
      * What a node lacks, with the requests that come first at the front.
@@ -99,71 +95,47 @@ final class PageFiller {
 
     /** A part that could not be listed counts as lacking all its bytes, unless there was time for it. */
     Needs needs(List<Candidate> byTenant, List<StoredPart> whole, KeepPlan plan) {
-        List<Request> first = new ArrayList<>();
-        List<Request> later = new ArrayList<>();
+        List<List<Request>> stages = Stream.<List<Request>>generate(ArrayList::new)
+                .limit(KeepPlan.STAGES)
+                .toList();
         long bytes = 0;
         long ownBytes = 0;
         boolean isOverdue = isOverdue();
+        for (StoredPart part : whole) {
+            ByteSet lacking = ByteSet.of(0, part.file().indexOffset()).without(part.present());
+            if (part.isListed()) {
+                bytes += lacking.bytes();
+                addRequests(part, lacking, lacking, stages.get(1));
+            }
+        }
         for (Candidate candidate : byTenant) {
             StoredPart part = candidate.part();
-            KeptPages kept = part.kept();
-            long keptBytes = kept == null ? 0 : kept.bytes();
-            if (!plan.concerns(candidate) || hasAll(part) || plan.isFulfilledBy(part, keptBytes)) {
-                continue;
-            }
-            if (!part.isListed()) {
+            if (!part.isListed() && !plan.hasChosen(part)) {
                 ownBytes += isOverdue ? part.file().indexOffset() : 0;
                 continue;
             }
-            Directory directory = part.directory();
-            BoundsOfPages.Integers labels = KeepPlan.labelsOf(directory);
-            var firstPages = new BitSet();
-            var laterPages = new BitSet();
-            for (int page = 0; page < directory.pageCount(); page++) {
-                long least = labels.least(page);
-                long greatest = labels.greatest(page);
-                int length = directory.length(page);
-                if (!part.keeps(page) && plan.wants(least, greatest, length)) {
-                    (plan.wantsFirst(least, greatest, length) ? firstPages : laterPages).set(page);
-                    bytes += length;
-                    ownBytes += plan.ranks().of(least, greatest) == BucketRanks.OWN ? length : 0;
+            KeepPlan.Wants wants = plan.wants(candidate);
+            ByteSet lacking = wants.all().without(part.present());
+            if (lacking.bytes() > 0) {
+                bytes += lacking.bytes();
+                ownBytes += lacking.within(wants.own()).bytes();
+                // A small part takes a request or two, so stages would only multiply those.
+                if (part.file().indexOffset() <= MOST_REQUEST_BYTES) {
+                    addRequests(part, lacking, lacking, stages.getFirst());
+                    continue;
+                }
+                for (int stage = 0; stage < stages.size(); stage++) {
+                    addRequests(part, lacking.within(wants.stages().get(stage)), lacking, stages.get(stage));
                 }
             }
-            if (firstPages.isEmpty() && laterPages.isEmpty()) {
-                plan.noteFulfilled(part, keptBytes);
-            }
-            addRequests(part, directory, firstPages, first);
-            addRequests(part, directory, laterPages, later);
         }
-        for (StoredPart part : whole) {
-            if (part.isListed() && !hasAll(part)) {
-                Directory directory = part.directory();
-                var pages = new BitSet();
-                for (int page = 0; page < directory.pageCount(); page++) {
-                    pages.set(page, !part.keeps(page));
-                    bytes += pages.get(page) ? directory.length(page) : 0;
-                }
-                addRequests(part, directory, pages, later);
-            }
-        }
-        first.addAll(later);
-        return new Needs(first, bytes, ownBytes);
+        return new Needs(stages.stream().flatMap(List::stream).toList(), bytes, ownBytes);
     }
 
-    private static boolean hasAll(StoredPart part) {
-        KeptPages kept = part.kept();
-        return kept != null && kept.bytes() == part.file().indexOffset();
-    }
-
-    private static void addRequests(StoredPart part, Directory directory, BitSet wanted, List<Request> requests) {
-        for (int first = wanted.nextSetBit(0), next; first >= 0; first = next) {
-            int end = first + 1;
-            while ((next = wanted.nextSetBit(end)) >= 0
-                    && directory.offset(next) - directory.offset(end) <= MOST_GAP_BYTES
-                    && directory.offset(next + 1) - directory.offset(first) <= MOST_REQUEST_BYTES) {
-                end = next + 1;
-            }
-            requests.add(new Request(part, directory, first, end, wanted));
+    private static void addRequests(StoredPart part, ByteSet needed, ByteSet wanted, List<Request> requests) {
+        for (ByteRange range :
+                ByteRange.covering(needed.ranges(MOST_REQUEST_BYTES).stream(), MOST_GAP_BYTES, MOST_REQUEST_BYTES)) {
+            requests.add(new Request(part, range, wanted));
         }
     }
 
@@ -176,9 +148,10 @@ final class PageFiller {
         var room = new AtomicLong(before);
         var kept = new AtomicLong();
         List<Request> next = needs.requests.subList(0, Math.min(needs.requests.size(), 4 * MOST_REQUESTS));
-        long usualLength = next.stream().mapToLong(Request::length).sum() / next.size();
+        long usualLength =
+                next.stream().mapToLong(request -> request.range.length()).sum() / next.size();
         run(needs.requests, Math.clamp(BYTES_UNDER_WAY / usualLength, 1, MOST_REQUESTS), request -> {
-            KeptPages pages = room.get() > 0 ? shelf.open(request.part, request.directory) : null;
+            KeptPages pages = room.get() > 0 ? shelf.open(request.part, request.part.directory()) : null;
             if (pages != null) {
                 long bytes = keep(request, pages);
                 room.addAndGet(-bytes);
@@ -189,20 +162,19 @@ final class PageFiller {
     }
 
     private long keep(Request request, KeptPages pages) throws IOException {
-        DataFile file = request.part.file();
-        Directory directory = request.directory;
-        int start = directory.offset(request.first);
-        byte[] bytes = storage.fetch(file.object(), file.offset() + start, request.length());
-        long kept = 0;
-        for (int first = request.first, end;
-                first >= 0 && first < request.end;
-                first = request.wanted.nextSetBit(end)) {
-            end = Math.min(request.end, request.wanted.nextClearBit(first));
-            pages.add(first, end, bytes, directory.offset(first) - start);
-            kept += directory.offset(end) - directory.offset(first);
+        // A request of an earlier stage may have brought some of it, in its gaps.
+        ByteSet lacking = ByteSet.of(request.range.from(), request.range.to())
+                .within(request.wanted)
+                .without(pages.present());
+        List<ByteRange> ranges = lacking.ranges(Integer.MAX_VALUE);
+        if (!ranges.isEmpty()) {
+            DataFile file = request.part.file();
+            int start = ranges.getFirst().from();
+            int length = ranges.getLast().to() - start;
+            pages.add(lacking, storage.fetch(Cargo.KEPT_PAGES, file.object(), file.offset() + start, length), start);
+            pages.note();
         }
-        pages.note();
-        return kept;
+        return lacking.bytes();
     }
 
     private <T> void run(List<T> items, int threads, Task<T> task) {

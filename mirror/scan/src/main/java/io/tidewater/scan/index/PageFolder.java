@@ -55,8 +55,10 @@ public final class PageFolder {
     synchronized void gather() {
         try {
             for (Path path : Files.isDirectory(folder) ? MoreFiles.listFiles(folder) : List.<Path>of()) {
-                Optional.ofNullable(left.put(path.getFileName().toString().split("-", 2)[0], path))
-                        .ifPresent(PageFolder::delete);
+                if (!path.endsWith(IndexUses.FILE)) {
+                    Optional.ofNullable(left.put(path.getFileName().toString().split("-", 2)[0], path))
+                            .ifPresent(PageFolder::delete);
+                }
             }
         } catch (IOException e) {
             LOG.debug("The pages in {} will be fetched again", folder, e);

@@ -3,11 +3,14 @@ package io.tidewater.scan.index;
 import io.tidewater.base.Work;
 import io.tidewater.scan.split.Statistics;
 import io.tidewater.table.page.Directory;
+import io.tidewater.table.parquet.ByteRange;
 import io.tidewater.table.parquet.ColumnStats;
 import io.tidewater.table.schema.Column;
 import io.tidewater.table.state.IndexRun;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 
 /** Some pages of runs. */
 public final class PageList {
@@ -94,8 +97,30 @@ public final class PageList {
         return new PageStatistics(directories[i], pages[i]);
     }
 
-    /** Whether the node keeps it, so that reading it never waits for the store. */
+    /** Whether the node keeps any of it. */
     public boolean isLocal(int i) {
-        return parts[i].keeps(pages[i]);
+        return parts[i].present().meets(directories[i].offset(pages[i]), directories[i].offset(pages[i] + 1));
+    }
+
+    /** Whether the node keeps these columns of it, so that reading them never waits for the store. */
+    public boolean isLocal(int i, List<Column> columns) {
+        return parts[i].present().holds(directories[i].offset(pages[i]), directories[i].offset(pages[i] + 1))
+                || (isLocal(i) && lacking(i, columns).findAny().isEmpty());
+    }
+
+    /** What the node would have to fetch for these columns of all its pages. */
+    public long lackingBytes(List<Column> columns) {
+        long bytes = 0;
+        for (int i = 0; i < size; i++) {
+            bytes += isLocal(i, columns)
+                    ? 0
+                    : lacking(i, columns).mapToLong(ByteRange::length).sum();
+        }
+        return bytes;
+    }
+
+    Stream<ByteRange> lacking(int i, List<Column> columns) {
+        ByteSet present = parts[i].present();
+        return parts[i].ranges(pages[i], columns).stream().filter(range -> !present.holds(range.from(), range.to()));
     }
 }

@@ -2,12 +2,12 @@ package io.tidewater.scan.index;
 
 import io.tidewater.scan.cache.Storage;
 import io.tidewater.table.page.Directory;
+import io.tidewater.table.parquet.ByteRange;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** All {@link KeptPages} of a node, and the room that its two caches give up for them. */
@@ -16,6 +16,7 @@ final class PageShelf {
     private static final int MOST_BYTES_IN_MEMORY = 128 << 10;
 
     private static final int MEMORY_SHARE = 4;
+    private static final int MOST_COPIED_BYTES = 256 << 10;
     /** Each stays open. */
     private static final int MOST_FILES = 8192;
 
@@ -68,7 +69,7 @@ final class PageShelf {
         long bytes = 0;
         for (StoredPart part : parts) {
             KeptPages kept = part.kept();
-            bytes += kept == null ? 0 : kept.bytes();
+            bytes += kept == null ? 0 : kept.present().bytes();
         }
         return bytes;
     }
@@ -97,8 +98,8 @@ final class PageShelf {
         return files < MOST_FILES ? folder.open(part.file(), directory) : null;
     }
 
-    /** Keeps only some of a part's pages. They move to a new file, since Java cannot punch holes into one. */
-    void trim(StoredPart part, IntPredicate stays) throws IOException {
+    /** Keeps only some of a part's bytes. They move to a new file, since Java cannot punch holes into one. */
+    void trim(StoredPart part, ByteSet stays) throws IOException {
         KeptPages old = part.kept();
         if (old == null) {
             return;
@@ -106,11 +107,11 @@ final class PageShelf {
         Directory directory = old.directory();
         KeptPages trimmed = null;
         try {
-            for (int page = 0; page < directory.pageCount(); page++) {
-                byte[] bytes = old.has(page) && stays.test(page) ? new byte[directory.length(page)] : null;
-                if (bytes != null && old.read(directory.offset(page), bytes.length, bytes)) {
+            for (ByteRange range : old.present().within(stays).ranges(MOST_COPIED_BYTES)) {
+                byte[] bytes = new byte[range.length()];
+                if (old.file().read(range.from(), bytes.length, bytes)) {
                     trimmed = trimmed != null ? trimmed : another(part, directory);
-                    trimmed.add(page, page + 1, bytes, 0);
+                    trimmed.add(ByteSet.of(range.from(), range.to()), bytes, range.from());
                 }
             }
             if (trimmed != null) {

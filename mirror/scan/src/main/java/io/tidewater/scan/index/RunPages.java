@@ -8,9 +8,9 @@ import io.tidewater.table.page.BoundsOfPages;
 import io.tidewater.table.page.Dictionaries;
 import io.tidewater.table.page.Directory;
 import io.tidewater.table.page.StringTable;
-import io.tidewater.table.parquet.ByteRange;
 import io.tidewater.table.parquet.DataFile;
 import io.tidewater.table.schema.Column;
+import io.tidewater.table.state.IndexDefinition;
 import io.tidewater.table.state.IndexRun;
 import io.tidewater.table.state.Labels;
 import io.tidewater.table.state.TableState;
@@ -40,6 +40,7 @@ public final class RunPages {
     private record ColumnId(int tableId, int columnId) {}
 
     private final Storage storage;
+    private final IndexUses uses;
     private final PageKeeper keeper;
     private final Map<Name, StoredRun> runs = new ConcurrentHashMap<>();
     private final Map<ColumnId, StringTable> strings = new ConcurrentHashMap<>();
@@ -47,7 +48,8 @@ public final class RunPages {
 
     public RunPages(Storage storage) {
         this.storage = storage;
-        keeper = new PageKeeper(storage, this::stored);
+        uses = new IndexUses(storage);
+        keeper = new PageKeeper(storage, uses, this::stored);
     }
 
     public PageKeeper keeper() {
@@ -137,22 +139,18 @@ public final class RunPages {
         return new PageFetch(storage, pages, columns);
     }
 
-    /** @param weight see {@link io.tidewater.scan.Dealt#weightOfPages} */
-    public PageFetch fetch(PageList pages, List<Column> columns, int weight) {
-        return new PageFetch(storage, pages, columns, weight);
+    /**
+     * The same for a pass of a query, from which the node learns what to keep.
+     *
+     * @param weight see {@link io.tidewater.scan.Dealt#weightOfPages}
+     */
+    public PageFetch fetch(int tableId, IndexDefinition index, PageList pages, List<Column> columns, int weight) {
+        return new PageFetch(storage, pages, columns, weight, index.byTenant() ? uses.of(tableId, index) : null);
     }
 
-    /** Whether a {@link #fetch} of them would pass the caches. It starts none. */
-    public boolean passesCaches(PageList pages, List<Column> columns) {
-        long bytes = 0;
-        for (int i = 0; i < pages.size(); i++) {
-            if (!pages.isLocal(i)) {
-                for (ByteRange range : pages.part(i).ranges(pages.page(i), columns)) {
-                    bytes += range.length();
-                }
-            }
-        }
-        return PageFetch.passes(bytes, storage);
+    /** Whether a {@link #fetch} of so many bytes would pass the caches. */
+    public boolean passesCaches(long lackingBytes) {
+        return PageFetch.passes(lackingBytes, storage);
     }
 
     private StoredRun used(int tableId, IndexRun run) {

@@ -44,7 +44,7 @@ final class StoredPart implements PartSource {
         listing = new Fetched<>(storage, IndexPages.directoryOf(file), this::list, Listing::retainedBytes);
         cached = Suppliers.memoize(() -> {
             hasCached = true;
-            return new CachedBytes(storage, file);
+            return CachedBytes.ofPages(storage, file);
         });
     }
 
@@ -100,9 +100,10 @@ final class StoredPart implements PartSource {
         kept = pages;
     }
 
-    boolean keeps(int page) {
+    /** The bytes that the node keeps. */
+    ByteSet present() {
         KeptPages pages = kept;
-        return pages != null && pages.has(page);
+        return pages == null ? ByteSet.NONE : pages.present();
     }
 
     CachedBytes cached() {
@@ -127,22 +128,41 @@ final class StoredPart implements PartSource {
 
     @Override
     public void read(int offset, int length, byte[] into) {
-        KeptPages pages = kept;
-        if (pages == null || !pages.read(offset, length, into)) {
+        if (!readKept(offset, length, into)) {
             copy(cached(), offset, length, into);
         }
     }
 
+    private boolean readKept(int offset, int length, byte[] into) {
+        KeptPages pages = kept;
+        if (pages == null || !pages.present().holds(offset, offset + length)) {
+            return false;
+        } else if (pages.file().read(offset, length, into)) {
+            return true;
+        }
+        fetchAgain(pages, offset, false);
+        return false;
+    }
+
     @Override
     public boolean distrust(int offset, int length) {
-        KeptPages pages = kept;
-        if (pages != null) {
-            pages.forget(offset);
-        }
         if (hasCached) {
             cached().release();
         }
+        KeptPages pages = kept;
+        if (pages != null) {
+            fetchAgain(pages, offset, true);
+        }
         return true;
+    }
+
+    /** All of the page, since its reader would ask for one column after another. */
+    private void fetchAgain(KeptPages pages, int offset, boolean isDamaged) {
+        Directory directory = pages.directory();
+        int page = directory.pageAt(offset);
+        if (pages.forget(page, isDamaged)) {
+            cached().readSoon(directory.offset(page), directory.length(page));
+        }
     }
 
     /** Whether its run has been swept, so that nothing more should be kept of it. */
@@ -179,7 +199,9 @@ final class StoredPart implements PartSource {
 
         @Override
         public void read(int offset, int length, byte[] into) {
-            copy(bytes, offset, length, into);
+            if (!part.readKept(offset, length, into)) {
+                copy(bytes, offset, length, into);
+            }
         }
     }
 }

@@ -16,6 +16,7 @@ import io.tidewater.scan.view.TableView;
 import io.tidewater.table.page.Blocks;
 import io.tidewater.table.page.PageReader;
 import io.tidewater.table.schema.Column;
+import io.tidewater.table.state.IndexDefinition;
 import io.tidewater.table.state.IndexRun;
 import io.tidewater.table.state.Labels;
 import java.util.ArrayList;
@@ -73,14 +74,14 @@ public final class PagePass {
         this.cancellation = cancellation;
         columns = search.columnsReadFor(output);
         for (int page = 0; page < search.pages().size() && noting != Noting.NOTHING; page++) {
-            if (noting == Noting.ALL || !search.pages().isLocal(page)) {
+            if (noting == Noting.ALL || !search.pages().isLocal(page, columns)) {
                 noted.set(page);
             }
         }
-        int weight = cancellation
-                .dealt()
-                .weightOfPages(search.view().index().definition().isChild());
-        fetch = search.view().caches().runPages().fetch(search.pages(), columns, weight);
+        IndexView view = search.view();
+        IndexDefinition index = view.index().definition();
+        int weight = cancellation.dealt().weightOfPages(index.isChild());
+        fetch = view.caches().runPages().fetch(view.schema().id(), index, search.pages(), columns, weight);
         liveRowsLeft = new AtomicLong(search.mostLiveRows());
         tailBlocks = Blocks.count(search.tail().size());
         units = tailBlocks + search.pages().size();

@@ -164,25 +164,19 @@ public record PageSearch(
         return new PagePass(this, output, Noting.FETCHED, cancellation);
     }
 
-    private boolean isLocal() {
-        for (int page = 0; page < pages.size(); page++) {
-            if (!pages.isLocal(page)) {
-                return false;
-            }
-        }
-        return true;
+    /** What this node would have to fetch for it, but for what earlier misses have left in its caches. */
+    public long lackingBytes(List<Column> output) {
+        return pages.lackingBytes(columnsReadFor(output));
     }
 
     /** Starts to fetch the pages that the node lacks, so that a statement waits for all its tables together. */
     public void fetchAhead(List<Column> output) {
-        if (!isLocal()) {
-            var _ = view.caches().runPages().fetch(pages, columnsReadFor(output));
-        }
+        var _ = view.caches().runPages().fetch(pages, columnsReadFor(output));
     }
 
     /** Whether its pages are too large to stay on the node. */
     public boolean passesCaches(List<Column> output) {
-        return !isLocal() && view.caches().runPages().passesCaches(pages, columnsReadFor(output));
+        return view.caches().runPages().passesCaches(lackingBytes(output));
     }
 
     List<Column> columnsReadFor(List<Column> output) {

@@ -1,8 +1,12 @@
 package io.tidewater.scan.index;
 
 import static io.tidewater.scan.index.TenantRuns.COLUMNS;
+import static io.tidewater.scan.index.TenantRuns.INDEX;
+import static io.tidewater.scan.index.TenantRuns.LAST_TIME;
+import static io.tidewater.scan.index.TenantRuns.STATUS;
 import static io.tidewater.scan.index.TenantRuns.TABLE;
 import static io.tidewater.scan.index.TenantRuns.TENANTS;
+import static io.tidewater.scan.index.TenantRuns.TIME;
 import static io.tidewater.scan.index.TenantRuns.label;
 import static io.tidewater.scan.index.TenantRuns.tablesWith;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -10,9 +14,11 @@ import static org.assertj.core.api.Assertions.catchRuntimeException;
 
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
+import io.tidewater.scan.cache.Cargo;
 import io.tidewater.scan.cache.Storage;
 import io.tidewater.scan.index.TenantRuns.Row;
 import io.tidewater.table.page.PageReader;
+import io.tidewater.table.schema.Column;
 import io.tidewater.table.state.IndexRun;
 import io.tidewater.table.state.Labels;
 import io.tidewater.table.vector.BytesVector;
@@ -28,6 +34,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -80,6 +87,81 @@ class KeptPagesTest {
         assertThat(pages.keeper().keptBytes()).isBetween(all * 45 / 100, all / 2);
         assertThat(storage.disk().roomBytes())
                 .isEqualTo(storage.disk().capacityBytes() - pages.keeper().keptBytes());
+    }
+
+    @Test
+    void aColumnThatNoQueryReadsGivesItsRoomToLargerTenantsAlsoAfterARestart() {
+        runs = List.of(written.write(400_000));
+        List<Column> read = List.of(Labels.LABEL, STATUS, TIME);
+        long room = runs.getFirst().bytes() * 9 / 10;
+        start(room);
+        keep(BucketRanks.ALL);
+        assertThat(pagesOf(1).lackingBytes(read)).isPositive();
+
+        learn(read, 0);
+
+        assertThat(pagesOf(1).lackingBytes(read)).isZero();
+        assertThat(pagesOf(1).lackingBytes(COLUMNS)).isPositive();
+        start(room);
+        keep(BucketRanks.ALL);
+        assertThat(storage.bytesFetched(Cargo.KEPT_PAGES)).isZero();
+        assertThat(pagesOf(1).lackingBytes(read)).isZero();
+        assertThat(requestsFor(tenants().subList(0, 20))).isPositive();
+    }
+
+    @Test
+    void theLargestTenantsKeepTheirRecentPagesIfQueriesSeldomGoFurtherBack() {
+        runs = List.of(written.write(400_000));
+        start(runs.getFirst().bytes());
+        keep(BucketRanks.ALL);
+        int recent = LAST_TIME / 100 * 77;
+        assertThat(pagesOf(1, recent).lackingBytes(COLUMNS)).isPositive();
+
+        learn(COLUMNS, recent);
+
+        assertThat(pagesOf(1, recent).lackingBytes(COLUMNS)).isZero();
+        assertThat(pagesOf(1).lackingBytes(COLUMNS)).isPositive();
+        assertThat(tenants().subList(10, TENANTS)).allMatch(this::isKept);
+    }
+
+    @Test
+    void aListThatEndsAmongKeptPagesFetchesNoneOfTheOthers() {
+        runs = List.of(written.write(1_000_000));
+        start(runs.getFirst().bytes());
+        learn(COLUMNS, LAST_TIME / 5 * 4);
+        PageList oldestFirst = pagesOf(1);
+        var newestFirst = new PageList();
+        for (int i = oldestFirst.size() - 1; i >= 0; i--) {
+            newestFirst.add(oldestFirst, i);
+        }
+        long before = storage.fetches();
+        var reader = new PageReader();
+        pages.fetch(newestFirst, COLUMNS).open(0, reader);
+        assertThat(reader.read(COLUMNS).size()).isPositive();
+        assertThat(newestFirst.lackingBytes(COLUMNS)).isGreaterThan(4 << 20);
+        assertThat(storage.fetches()).isEqualTo(before);
+    }
+
+    @Test
+    void whereRoomIsShortSecondCopiesTakeASixteenthAndAsMuchAgainOnceAnOwnerGoes() {
+        runs = List.of(written.write(100_000));
+        long room = runs.getFirst().bytes() / 4;
+        start(room / 3 * 4);
+        var ranks = new BucketRanks(bucket -> bucket % 2);
+        keep(ranks);
+        List<Integer> kept = tenants().stream().filter(this::isKept).toList();
+        assertThat(keptBytesOf(bucket -> bucket % 2 == 1)).isBetween(room / 18, room / 16);
+        assertThat(isKept(tenants().reversed().stream()
+                        .filter(tenant -> Labels.bucket(label(tenant)) % 2 == 1)
+                        .findFirst()
+                        .orElseThrow()))
+                .isTrue();
+
+        clock.sleep(LONG);
+        keep(ranks.standingIn(new BucketRanks(bucket -> bucket % 4 == 1 ? 0 : 1)));
+
+        assertThat(kept).allMatch(this::isKept);
+        assertThat(keptBytesOf(bucket -> bucket % 4 == 1)).isBetween(room / 18, room / 16);
     }
 
     @Test
@@ -161,7 +243,7 @@ class KeptPagesTest {
             file.seek(1);
             file.writeLong(-1);
         }
-        assertThat(requestsFor(tenants())).isBetween(1L, 3L);
+        assertThat(requestsFor(tenants())).isEqualTo(1);
         keep(BucketRanks.ALL);
         assertThat(tenants()).allMatch(this::isKept);
     }
@@ -245,11 +327,38 @@ class KeptPagesTest {
 
     private List<Path> files() throws IOException {
         Path kept = storage.pageFolder().orElseThrow();
-        return Files.exists(kept) ? MoreFiles.listFiles(kept).stream().sorted().toList() : List.of();
+        return Files.exists(kept)
+                ? MoreFiles.listFiles(kept).stream()
+                        .filter(file -> !file.endsWith(IndexUses.FILE))
+                        .sorted()
+                        .toList()
+                : List.of();
     }
 
     private static List<Integer> tenants() {
         return IntStream.rangeClosed(1, TENANTS).boxed().toList();
+    }
+
+    /** Has middling tenants read these columns from a time on, and then plans again. */
+    private void learn(List<Column> columns, int from) {
+        keep(BucketRanks.ALL);
+        var reader = new PageReader();
+        for (int pass = 0; pass < 2000; pass++) {
+            PageList found = pagesOf(2 + pass % 3, from);
+            PageFetch fetch = pages.fetch(TABLE, INDEX, found, columns, 1);
+            IntStream.range(0, found.size()).forEach(i -> fetch.open(i, reader));
+        }
+        clock.sleep(LONG);
+        keep(BucketRanks.ALL);
+    }
+
+    private PageList pagesOf(int tenant, int from) {
+        PageList all = pagesOf(tenant);
+        var recent = new PageList();
+        IntStream.range(0, all.size())
+                .filter(i -> all.directory(i).integerBounds(TIME.id()).greatest(all.page(i)) >= from)
+                .forEach(i -> recent.add(all, i));
+        return recent;
     }
 
     private PageList pagesOf(int tenant) {
@@ -258,9 +367,18 @@ class KeptPagesTest {
         return found;
     }
 
+    private long keptBytesOf(IntPredicate buckets) {
+        return tenants().stream()
+                .filter(tenant -> buckets.test(Labels.bucket(label(tenant))) && isKept(tenant))
+                .map(this::pagesOf)
+                .flatMapToInt(found -> IntStream.range(0, found.size())
+                        .map(i -> found.directory(i).length(found.page(i))))
+                .sum();
+    }
+
     private boolean isKept(int tenant) {
         PageList found = pagesOf(tenant);
-        return IntStream.range(0, found.size()).allMatch(found::isLocal);
+        return found.lackingBytes(COLUMNS) == 0;
     }
 
     /** Checks their rows too. */
@@ -278,7 +396,8 @@ class KeptPagesTest {
                         .mapToObj(row -> new Row(
                                 ((LongVector) block.column(0)).get(row),
                                 ((LongVector) block.column(1)).get(row),
-                                ((BytesVector) block.column(2)).text(row)))
+                                ((BytesVector) block.column(2)).text(row),
+                                ((LongVector) block.column(3)).get(row)))
                         .filter(row -> row.label() == label(tenant))
                         .forEach(rows::add);
             }

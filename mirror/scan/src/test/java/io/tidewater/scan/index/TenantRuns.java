@@ -14,6 +14,7 @@ import io.tidewater.table.schema.TableSchema;
 import io.tidewater.table.state.Extent;
 import io.tidewater.table.state.Feed;
 import io.tidewater.table.state.IndexDefinition;
+import io.tidewater.table.state.IndexDefinition.Origin;
 import io.tidewater.table.state.IndexRun;
 import io.tidewater.table.state.Labels;
 import io.tidewater.table.state.TableIndex;
@@ -26,6 +27,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalInt;
 import java.util.Random;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -37,16 +39,22 @@ final class TenantRuns {
     static final int TENANTS = 400;
     static final Column AMOUNT = new Column(1, "amount", ColumnType.of(Kind.BIGINT), false);
     static final Column STATUS = new Column(2, "status", ColumnType.of(Kind.TEXT), false);
-    static final List<Column> COLUMNS = List.of(Labels.LABEL, AMOUNT, STATUS);
+    static final Column TIME = new Column(3, "time", ColumnType.of(Kind.BIGINT), false);
+    static final List<Column> COLUMNS = List.of(Labels.LABEL, AMOUNT, STATUS, TIME);
+    static final IndexDefinition INDEX = new IndexDefinition(
+            1, AMOUNT.id(), List.of(), true, OptionalInt.of(TIME.id()), List.of(1, 2, 3), Origin.COMMAND, 0);
+
+    /** Each tenant's rows lie evenly from zero to this, in every run. */
+    static final int LAST_TIME = 1 << 20;
 
     private static final TableSchema SCHEMA =
-            new TableSchema(TABLE, 1, "public", "orders", List.of(AMOUNT, STATUS), List.of(AMOUNT.id()));
-    private static final PageLayout LAYOUT = new PageLayout(COLUMNS, List.of(Labels.LABEL));
+            new TableSchema(TABLE, 1, "public", "orders", List.of(AMOUNT, STATUS, TIME), List.of(AMOUNT.id()));
+    private static final PageLayout LAYOUT = new PageLayout(COLUMNS, List.of(Labels.LABEL, TIME));
     private static final int SHARED_PAGE_ROWS = 200;
     private static final int OWN_PAGE_ROWS = 20_000;
     private static final int PART_BYTES = 400_000;
 
-    record Row(long label, long amount, String status) {}
+    record Row(long label, long amount, String status, long time) {}
 
     final MemoryStore store = new MemoryStore();
     private final Random random;
@@ -73,7 +81,8 @@ final class TenantRuns {
             part.add(encoder.encode(RowBlock.of(
                     LongVector.of(page.stream().mapToLong(Row::label).toArray()),
                     LongVector.of(page.stream().mapToLong(Row::amount).toArray()),
-                    BytesVector.of(page.stream().map(Row::status).toArray(String[]::new)))));
+                    BytesVector.of(page.stream().map(Row::status).toArray(String[]::new)),
+                    LongVector.of(page.stream().mapToLong(Row::time).toArray()))));
             if (part.size() >= PART_BYTES) {
                 parts.add(store(part.finish()));
                 part = new PartEncoder(LAYOUT);
@@ -109,7 +118,12 @@ final class TenantRuns {
                 if (!joins) {
                     pages.add(new ArrayList<>());
                 }
-                pages.getLast().add(new Row(label(tenant), random.nextLong(), "status " + random.nextInt(7)));
+                pages.getLast()
+                        .add(new Row(
+                                label(tenant),
+                                random.nextLong(),
+                                "status " + random.nextInt(7),
+                                (long) LAST_TIME * row / rows));
             }
             isShared = shares;
         }
@@ -134,9 +148,8 @@ final class TenantRuns {
     }
 
     static Map<Integer, TableState> tablesWith(List<IndexRun> runs) {
-        var index = new TableIndex(
-                new IndexDefinition(1, AMOUNT.id(), List.of(1, 2), true, 0).sortedByTenant(),
-                TreePMap.from(runs.stream().collect(Collectors.toMap(IndexRun::id, run -> run))));
+        var index =
+                new TableIndex(INDEX, TreePMap.from(runs.stream().collect(Collectors.toMap(IndexRun::id, run -> run))));
         return Map.of(
                 TABLE,
                 new TableState(
