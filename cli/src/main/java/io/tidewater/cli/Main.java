@@ -53,6 +53,7 @@ public final class Main {
             NodeCommand.class,
             CertificateCommand.class,
             IndexCommand.class,
+            HistoryCommand.class,
             PauseCommand.class,
             ResumeCommand.class,
             ForgetQueryNodesCommand.class,

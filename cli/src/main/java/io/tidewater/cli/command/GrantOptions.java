@@ -26,6 +26,7 @@ import picocli.CommandLine.Parameters;
 /** The user, and the tables and feeds, that a {@link UserCommand} is about. */
 final class GrantOptions {
     private static final String FEED_SUFFIX = "$changes";
+    private static final String HISTORY_SUFFIX = "$history";
     private static final int ATTEMPTS = 20;
     private static final Duration POLL = Duration.ofMillis(500);
 
@@ -53,7 +54,8 @@ final class GrantOptions {
     @Parameters(
             index = "1..*",
             paramLabel = "TABLE",
-            description = "A table, as name or schema.name, or its feed, as 'name$$changes'.")
+            description =
+                    "A table, as name or schema.name, its feed, as 'name$$changes', or its history, as 'name$$history'.")
     List<String> names = List.of();
 
     @Option(names = "--all", description = "Every table, future ones too.")
@@ -64,6 +66,9 @@ final class GrantOptions {
 
     @Option(names = "--feeds", description = "The change feeds of the chosen tables, in place of the tables.")
     boolean feeds;
+
+    @Option(names = "--history", description = "The histories of the chosen tables, in place of the tables.")
+    boolean history;
 
     @Option(
             names = "--unrestricted",
@@ -110,7 +115,10 @@ final class GrantOptions {
 
     private List<Table> namedAmong(List<Table> known) {
         return names.stream()
-                .flatMap(name -> find(known, name, "").or(() -> find(known, name, FEED_SUFFIX)).stream())
+                .flatMap(name -> find(known, name, "")
+                        .or(() -> find(known, name, FEED_SUFFIX))
+                        .or(() -> find(known, name, HISTORY_SUFFIX))
+                        .stream())
                 .flatMap(id -> known.stream().filter(table -> table.id == id))
                 .toList();
     }
@@ -137,7 +145,7 @@ final class GrantOptions {
         Grants more = toGrant(known);
         if (held.asSource() && !unrestricted && choosesFromSource(more.tables(), known)) {
             throw new UserError(
-                    "'%s' reads what its role may read at the source, so grant tables there. Only --feeds and --unrestricted apply here."
+                    "'%s' reads what its role may read at the source, so grant tables there. Only --feeds, --history and --unrestricted apply here."
                             .formatted(user));
         }
         return held.plus(more);
@@ -157,6 +165,7 @@ final class GrantOptions {
         for (String schema : schemas) {
             if (!held.tables().spans(schema)
                     && !held.feeds().spans(schema)
+                    && !held.histories().spans(schema)
                     && known.stream().noneMatch(table -> table.schema.equals(schema))) {
                 throw new UserError("The mirror has no table in a schema '%s'.".formatted(schema));
             }
@@ -172,15 +181,17 @@ final class GrantOptions {
                 && choosesFromSource(named.tables(), known)
                 && !(idsOf(held).containsAll(idsOf(named)) && !all && schemas.isEmpty())) {
             throw new UserError(
-                    "'%s' reads what its role may read at the source, so revoke tables there. Only --feeds and --unrestricted apply here."
+                    "'%s' reads what its role may read at the source, so revoke tables there. Only --feeds, --history and --unrestricted apply here."
                             .formatted(user));
         }
         Grants fewer = named.plus(new Grants(Selection.NONE, named.tables()));
         Grants left = held.minus(fewer);
         requireGone(left.tables(), fewer.tables(), known, "tables");
         requireGone(left.feeds(), fewer.feeds(), known, "feeds");
+        requireGone(left.histories(), fewer.histories(), known, "histories");
         return left.minus(new Grants(
-                inSchemas(left.tables(), fewer.tables(), known), inSchemas(left.feeds(), fewer.feeds(), known)));
+                        inSchemas(left.tables(), fewer.tables(), known), inSchemas(left.feeds(), fewer.feeds(), known))
+                .withHistories(inSchemas(left.histories(), fewer.histories(), known)));
     }
 
     private void requireGone(Selection left, Selection fewer, List<Table> known, String kind) {
@@ -214,17 +225,22 @@ final class GrantOptions {
     private Grants named(List<Table> known) {
         Set<Integer> tableIds = new HashSet<>();
         Set<Integer> feedIds = new HashSet<>();
+        Set<Integer> historyIds = new HashSet<>();
         for (String name : names) {
             Optional<Integer> table = find(known, name, "");
             table.ifPresent(tableIds::add);
-            if (table.isEmpty()) {
+            Optional<Integer> past = table.isEmpty() ? find(known, name, HISTORY_SUFFIX) : Optional.empty();
+            past.ifPresent(historyIds::add);
+            if (table.isEmpty() && past.isEmpty()) {
                 feedIds.add(find(known, name, FEED_SUFFIX)
                         .orElseThrow(() -> new UserError("The mirror has no table '%s'.".formatted(name))));
             }
         }
         var chosen = new Selection(all, Set.copyOf(schemas), tableIds);
-        return (feeds ? new Grants(Selection.NONE, chosen) : new Grants(chosen, Selection.NONE))
-                .plus(new Grants(Selection.NONE, Selection.ofTables(feedIds)));
+        return new Grants(feeds || history ? Selection.NONE : chosen, feeds ? chosen : Selection.NONE)
+                .withHistories(history ? chosen : Selection.NONE)
+                .plus(new Grants(Selection.NONE, Selection.ofTables(feedIds))
+                        .withHistories(Selection.ofTables(historyIds)));
     }
 
     private static Optional<Integer> find(List<Table> known, String name, String suffix) {
@@ -245,6 +261,7 @@ final class GrantOptions {
                         Stream.of("as at the source").filter(_ -> grants.asSource()),
                         describe(grants.tables(), known, "all tables", ""),
                         describe(grants.feeds(), known, "all feeds", FEED_SUFFIX),
+                        describe(grants.histories(), known, "all histories", HISTORY_SUFFIX),
                         describe(Selection.ofTables(grants.unrestricted()), known, "", " unrestricted"))
                 .toList();
     }

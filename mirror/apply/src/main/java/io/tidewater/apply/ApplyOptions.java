@@ -15,7 +15,9 @@ public record ApplyOptions(
         Duration tablesRetention,
         Limits limits,
         double indexBudget,
-        Duration purgeWithin) {
+        Duration purgeWithin,
+        String historyTables,
+        Duration historyRetention) {
     public ApplyOptions(
             String name,
             UUID mirror,
@@ -34,8 +36,55 @@ public record ApplyOptions(
                 Settings.TABLES_PURGE_WITHIN.parse(Settings.TABLES_PURGE_WITHIN.defaultText()));
     }
 
+    /** Without history. */
+    public ApplyOptions(
+            String name,
+            UUID mirror,
+            Duration interval,
+            Duration changesRetention,
+            Duration tablesRetention,
+            Limits limits,
+            double indexBudget,
+            Duration purgeWithin) {
+        this(
+                name,
+                mirror,
+                interval,
+                changesRetention,
+                tablesRetention,
+                limits,
+                indexBudget,
+                purgeWithin,
+                "",
+                Settings.HISTORY_RETENTION.parse(Settings.HISTORY_RETENTION.defaultText()));
+    }
+
     public ApplyOptions withPurgeWithin(Duration time) {
-        return new ApplyOptions(name, mirror, interval, changesRetention, tablesRetention, limits, indexBudget, time);
+        return new ApplyOptions(
+                name,
+                mirror,
+                interval,
+                changesRetention,
+                tablesRetention,
+                limits,
+                indexBudget,
+                time,
+                historyTables,
+                historyRetention);
+    }
+
+    public ApplyOptions withHistory(String tables, Duration retention) {
+        return new ApplyOptions(
+                name,
+                mirror,
+                interval,
+                changesRetention,
+                tablesRetention,
+                limits,
+                indexBudget,
+                purgeWithin,
+                tables,
+                retention);
     }
 
     public static ApplyOptions of(NodeContext context) {
@@ -48,6 +97,8 @@ public record ApplyOptions(
                 context.get(Settings.TABLES_RETENTION),
                 Limits.forHeap(runtime.maxMemory(), runtime.availableProcessors()),
                 context.get(Settings.INDEXES_BUDGET),
-                context.get(Settings.TABLES_PURGE_WITHIN));
+                context.get(Settings.TABLES_PURGE_WITHIN),
+                context.get(Settings.HISTORY_TABLES),
+                context.get(Settings.HISTORY_RETENTION));
     }
 }

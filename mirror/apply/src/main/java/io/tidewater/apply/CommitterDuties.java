@@ -14,6 +14,7 @@ import io.tidewater.apply.cleanup.ShapeSweeper;
 import io.tidewater.apply.commit.Checkpointer;
 import io.tidewater.apply.commit.Committer;
 import io.tidewater.apply.commit.Purge;
+import io.tidewater.apply.history.Historian;
 import io.tidewater.apply.indexes.IndexChooser;
 import io.tidewater.apply.indexes.LargeBuilds;
 import io.tidewater.apply.indexes.RunJobs;
@@ -60,6 +61,7 @@ final class CommitterDuties {
     private final SmallBuilds smallBuilds;
     private final LargeBuilds largeBuilds;
     private final StrayKeeper strayKeeper;
+    private final Historian historian;
     private final Duration requestsPause;
     private final Duration timePerRun;
     private final Checkpointer checkpointer;
@@ -103,6 +105,7 @@ final class CommitterDuties {
         largeBuilds = new LargeBuilds(bench, committer, runJobs);
         requestsPause = Comparators.min(Duration.ofSeconds(2), Comparators.max(POLL, options.interval()));
         timePerRun = Comparators.min(POLL, options.interval().dividedBy(RUNS_PER_ROUND));
+        historian = new Historian(bench, committer, vectors, options);
         checkpointer = new Checkpointer(bench, committer);
         cleaner =
                 new Cleaner(bench, committer, metalog, versions, options.tablesRetention(), options.changesRetention());
@@ -142,7 +145,10 @@ final class CommitterDuties {
         return switch (duty) {
             case LEAD -> committer.heartbeat();
             case COMPACT_CHANGES -> changes.step();
-            case APPLY -> applier.step();
+            case APPLY -> {
+                historian.choose();
+                yield applier.step();
+            }
             case COMPACT_TABLES -> compactTables();
             case RUN_JOBS -> tables.hasPostedJobs() ? jobs.compact(true) : POLL;
             case INDEX_KEYS -> indexer.step();
@@ -162,6 +168,7 @@ final class CommitterDuties {
             }
             case RUN_MORE_INDEX_JOBS -> POLL;
             case KEEP_STRAYS -> strayKeeper.step();
+            case KEEP_HISTORY -> historian.step();
             case BEAT_FOR_JOBS -> jobs.beat();
             case CHECKPOINT -> checkpointer.step();
             case OBEY -> obey();

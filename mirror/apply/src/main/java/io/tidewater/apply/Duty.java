@@ -19,6 +19,7 @@ public enum Duty {
     /** On a standby, which has the memory for two such jobs. */
     RUN_MORE_INDEX_JOBS("write further runs of indexes"),
     KEEP_STRAYS("look for children that lie under another tenant"),
+    KEEP_HISTORY("keep the tables' history"),
     BEAT_FOR_JOBS("show that its jobs go on"),
     CHECKPOINT("write a checkpoint"),
     /** Takes up requests to pause and resume. */

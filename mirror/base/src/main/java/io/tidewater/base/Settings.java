@@ -126,6 +126,11 @@ public final class Settings {
     public static final Setting<Long> TABLES_SCHEMA_QUOTA = add(
             "tables.schema_quota", "100GB", "Storage for the tables in each schema of the mirror's own.", Units::bytes);
 
+    public static final Setting<String> HISTORY_TABLES =
+            text("history.tables", "", "The tables that begin to keep their past, as a list such as `orders,sales.*`.");
+    public static final Setting<Duration> HISTORY_RETENTION =
+            duration("history.retention", "400d", "How long they keep it.");
+
     public static final Setting<Double> INDEXES_BUDGET = number(
             "indexes.budget",
             "3",

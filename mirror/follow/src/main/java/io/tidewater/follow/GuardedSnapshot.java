@@ -6,7 +6,6 @@ import io.tidewater.scan.ReadException;
 import io.tidewater.scan.Scan;
 import io.tidewater.scan.ScanRequest;
 import io.tidewater.scan.share.ScanSizes;
-import io.tidewater.scan.snapshot.MirrorSnapshot;
 import io.tidewater.scan.snapshot.Snapshot;
 import io.tidewater.scan.snapshot.Stamp;
 import io.tidewater.scan.split.Split;
@@ -27,8 +26,7 @@ import java.util.Set;
  *
  * @param staleSources by number, why the read may not use their tables
  */
-record GuardedSnapshot(MirrorSnapshot snapshot, Map<Integer, String> staleSources, Cancellation guard)
-        implements Snapshot {
+record GuardedSnapshot(Snapshot snapshot, Map<Integer, String> staleSources, Cancellation guard) implements Snapshot {
     @Override
     public Position position() {
         return snapshot.position();
@@ -65,6 +63,21 @@ record GuardedSnapshot(MirrorSnapshot snapshot, Map<Integer, String> staleSource
         if (reason != null) {
             throw new ReadException(ReadException.Reason.TOO_STALE, reason);
         }
+    }
+
+    @Override
+    public void requireReadable(ScanRequest request) {
+        snapshot.requireReadable(request);
+    }
+
+    @Override
+    public Set<Integer> historyIds() {
+        return snapshot.historyIds();
+    }
+
+    @Override
+    public Optional<Snapshot> rebuiltFrom() {
+        return snapshot.rebuiltFrom();
     }
 
     @Override

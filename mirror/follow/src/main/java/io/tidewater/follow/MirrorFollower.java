@@ -358,7 +358,7 @@ public final class MirrorFollower implements Mirror, AutoCloseable {
         do {
             read = begin(Database.APPLIED, ReadOptions.DEFAULT);
         } while (!read.confirm());
-        return ((GuardedSnapshot) read.snapshot()).snapshot().state();
+        return ((MirrorSnapshot) ((GuardedSnapshot) read.snapshot()).snapshot()).state();
     }
 
     @Override

@@ -4,6 +4,7 @@ import io.tidewater.base.Environment;
 import io.tidewater.base.Position;
 import io.tidewater.scan.Cancellation;
 import io.tidewater.scan.ReadException;
+import io.tidewater.scan.history.HistorySnapshot;
 import io.tidewater.scan.snapshot.AsOf;
 import io.tidewater.scan.snapshot.MirrorSnapshot;
 import io.tidewater.scan.snapshot.Snapshot;
@@ -35,7 +36,7 @@ final class PastReads {
             requireOnePosition(asOf, timeline, cancellation);
             if (asOf.excludes(newest)) {
                 requireNotSkipped(asOf, newest);
-                return reads.admitPast(timeline.passed(asOf, cancellation));
+                return reads.admitPast(passed(asOf, timeline, newest, cancellation));
             } else if (isAt(asOf, newest)) {
                 return reads.admitPast(newest);
             } else if (!isAboutToBeKnown(asOf) || environment.nanoTime() - start > ProvenReads.LIMIT.toNanos()) {
@@ -46,6 +47,21 @@ final class PastReads {
             }
             cancellation.check();
             environment.await(timeline.nextEntry(), POLL);
+        }
+    }
+
+    /** Beyond the logs, and among commits that they lack, only the tables' histories can answer. */
+    private static Snapshot passed(AsOf asOf, Timeline timeline, MirrorSnapshot newest, Cancellation cancellation) {
+        try {
+            return timeline.passed(asOf, cancellation);
+        } catch (ReadException e) {
+            boolean isExpired = e.reason() == ReadException.Reason.EXPIRED;
+            if (!isExpired && e.reason() != ReadException.Reason.NO_SUCH_POSITION) {
+                throw e;
+            }
+            return HistorySnapshot.at(asOf, newest, cancellation)
+                    .filter(past -> isExpired || past.isInGap())
+                    .orElseThrow(() -> e);
         }
     }
 

@@ -13,6 +13,7 @@ import io.tidewater.scan.snapshot.History;
 import io.tidewater.scan.snapshot.MirrorSnapshot;
 import io.tidewater.scan.view.TableCaches;
 import io.tidewater.table.metalog.MetalogEntry;
+import io.tidewater.table.metalog.Watermark;
 import io.tidewater.table.state.Change;
 import io.tidewater.table.state.MirrorState;
 import io.tidewater.table.state.Span;
@@ -50,6 +51,9 @@ final class PastSnapshots {
     private final Cache<AsOf, Dated<MirrorSnapshot>> snapshots =
             CacheBuilder.newBuilder().maximumSize(SNAPSHOTS_KEPT).softValues().build();
 
+    /** No place before this is retained, so reads of the far past need not search the log. */
+    private volatile Watermark expiredBefore = Watermark.START;
+
     PastSnapshots(VersionReader versions, Chain metalog, TableCaches caches, FollowerOptions options) {
         this.versions = versions;
         this.metalog = metalog;
@@ -78,6 +82,8 @@ final class PastSnapshots {
             Dated<MirrorSnapshot> known = snapshots.getIfPresent(asOf);
             if (known != null && isRetained(known.clockMillis, present.version())) {
                 return known.value;
+            } else if (asOf.excludes(expiredBefore)) {
+                throw tooOld(asOf);
             }
             searches.await(
                     asOf,
@@ -106,6 +112,9 @@ final class PastSnapshots {
     }
 
     private Dated<History> load(AsOf asOf, MirrorState newest, Cancellation cancellation) {
+        if (asOf.excludes(findExpired(newest, cancellation))) {
+            throw tooOld(asOf);
+        }
         MirrorState base = lastVersionWithin(asOf, newest, cancellation).orElseThrow(() -> tooOld(asOf));
         VersionEntry successor = entry(base.version().value() + 1)
                 .filter(entry -> isRetained(entry.clockMillis(), newest))
@@ -136,6 +145,20 @@ final class PastSnapshots {
         var loaded = new Dated<>(history, successor.clockMillis());
         histories.put(base.version(), loaded);
         return loaded;
+    }
+
+    /** A place before an entry's applied position needs an earlier version, which expires no later than that entry, or has gone. */
+    private Watermark findExpired(MirrorState newest, Cancellation cancellation) {
+        long last = lastSlot(
+                newest.version().value(),
+                cancellation,
+                slot -> entry(slot).stream().noneMatch(entry -> isRetained(entry.clockMillis(), newest)));
+        if (last > 0) {
+            entry(last)
+                    .or(() -> entry(last + 1))
+                    .ifPresent(entry -> expiredBefore = entry.applied().head());
+        }
+        return expiredBefore;
     }
 
     /** The first few of them, or none if cleanup has taken them. */

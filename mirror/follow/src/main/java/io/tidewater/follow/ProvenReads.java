@@ -269,12 +269,12 @@ final class ProvenReads {
                 .formatted(what, allowed.toMillis(), age.toMillis());
     }
 
-    Snapshot admitPast(MirrorSnapshot snapshot) {
-        follower.restoreGuard().admit(snapshot.position());
+    Snapshot admitPast(Snapshot snapshot) {
+        follower.restoreGuard().admit(snapshot.rebuiltFrom().orElse(snapshot).position());
         return expiring(snapshot, Map.of());
     }
 
-    private Snapshot expiring(MirrorSnapshot snapshot, Map<Integer, String> staleSources) {
+    private Snapshot expiring(Snapshot snapshot, Map<Integer, String> staleSources) {
         // The read ends with the retention whether or not it would have met a missing file.
         long startNanos = environment.nanoTime();
         return new GuardedSnapshot(snapshot, staleSources, () -> {

@@ -7,6 +7,7 @@ import com.google.common.hash.HashFunction;
 import com.google.common.hash.Hashing;
 import io.tidewater.base.ClusterConfig;
 import io.tidewater.base.Secret;
+import io.tidewater.scan.ScanRequest;
 import io.tidewater.table.access.AccessList;
 import io.tidewater.table.access.AccessStore;
 import io.tidewater.table.access.Grants;
@@ -81,6 +82,10 @@ final class Readers {
         return relation.feed() ? Rights.Use.FEED : Rights.Use.WHOLE;
     }
 
+    private static boolean lacksHistory(Rights rights, TableSchema table, Relation relation) {
+        return relation.kind() == ScanRequest.Kind.HISTORY && !rights.allows(table, Rights.Use.HISTORY);
+    }
+
     /** A table's files still hold rows that were deleted, so they need the grant of its feed too. */
     static boolean opensFiles(Rights rights, TableSchema table, boolean feed) {
         return rights.allows(table, Rights.Use.FEED) && (feed || rights.allows(table, Rights.Use.WHOLE));
@@ -101,6 +106,9 @@ final class Readers {
                             .formatted(name, restriction));
             };
         });
+        if (lacksHistory(rights, table, relation)) {
+            throw forbidden(name + ".");
+        }
         leftOut(state, table).ifPresent(what -> {
             throw forbidden("%s at this position: %s is no longer mirrored.".formatted(name, what));
         });
@@ -113,7 +121,9 @@ final class Readers {
     /** Whether a table that was loaded from this state may still be read. */
     boolean mayGoOn(Reader reader, MirrorState state, Relation relation) {
         TableSchema table = state.table(relation.tableId()).schema();
-        return opensFiles(rights(reader, state), table, relation.feed())
+        Rights rights = rights(reader, state);
+        return opensFiles(rights, table, relation.feed())
+                && !lacksHistory(rights, table, relation)
                 && leftOut(state, table).isEmpty();
     }
 

@@ -1,20 +1,41 @@
 package io.tidewater.iceberg;
 
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.ImmutableMap;
+import io.tidewater.scan.ScanRequest.Kind;
 import io.tidewater.table.schema.TableSchema;
 import io.tidewater.table.state.MirrorState;
 import io.tidewater.table.state.TableState;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
-/** What the catalog lists as a table: a target table, or the applied part of its change feed. */
-record Relation(int tableId, boolean feed) {
-    private static final String FEED_SUFFIX = "$changes";
+/** What the catalog lists as a table: a target table, the applied part of its change feed, or its history. */
+record Relation(int tableId, Kind kind) {
+    /** The forms without a dollar sign are for Trino and Spark, which keep some such names for their own tables. */
+    private static final Map<String, Kind> SUFFIXES = ImmutableMap.of(
+            "",
+            Kind.ROWS,
+            "$changes",
+            Kind.FEED,
+            "__changes",
+            Kind.FEED,
+            "$history",
+            Kind.HISTORY,
+            "__history",
+            Kind.HISTORY);
 
-    /** For Trino, which keeps names with a dollar sign for its own tables. */
-    private static final String PLAIN_FEED_SUFFIX = "__changes";
+    Relation(int tableId, boolean feed) {
+        this(tableId, feed ? Kind.FEED : Kind.ROWS);
+    }
+
+    boolean feed() {
+        return kind == Kind.FEED;
+    }
 
     /**
      * A table whose own name ends like a feed's comes first. Trino asks for every name in lower case, so that spelling
@@ -22,13 +43,15 @@ record Relation(int tableId, boolean feed) {
      */
     static Optional<Relation> named(MirrorState state, String namespace, String name) {
         return Stream.<UnaryOperator<String>>of(UnaryOperator.identity(), Relation::folded)
-                .flatMap(spelling -> Stream.of("", FEED_SUFFIX, PLAIN_FEED_SUFFIX)
+                .flatMap(spelling -> SUFFIXES.keySet().stream()
                         .map(suffix -> state.tables().values().stream()
                                 .map(TableState::schema)
                                 .filter(table -> (namespace.equals(table.namespace())
                                                 || namespace.equals(spelling.apply(table.namespace())))
                                         && name.equals(spelling.apply(table.name()) + suffix))
-                                .map(table -> new Relation(table.id(), !suffix.isEmpty()))
+                                .filter(table -> SUFFIXES.get(suffix) != Kind.HISTORY
+                                        || state.histories().of(table).isPresent())
+                                .map(table -> new Relation(table.id(), requireNonNull(SUFFIXES.get(suffix))))
                                 .toList()))
                 .filter(found -> !found.isEmpty())
                 .findFirst()
@@ -42,6 +65,11 @@ record Relation(int tableId, boolean feed) {
 
     String name(MirrorState state) {
         TableSchema table = state.table(tableId).schema();
-        return table.namespace() + "." + table.name() + (feed ? FEED_SUFFIX : "");
+        return table.namespace() + "." + table.name()
+                + switch (kind) {
+                    case ROWS -> "";
+                    case FEED -> "$changes";
+                    case HISTORY -> "$history";
+                };
     }
 }

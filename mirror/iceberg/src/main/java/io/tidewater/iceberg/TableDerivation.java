@@ -1,5 +1,6 @@
 package io.tidewater.iceberg;
 
+import static io.tidewater.table.history.HistoryColumns.joined;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.collect.Iterables;
@@ -8,6 +9,9 @@ import com.google.common.collect.Streams;
 import io.tidewater.base.Environment;
 import io.tidewater.base.Position;
 import io.tidewater.objects.ObjectStore;
+import io.tidewater.scan.ScanRequest;
+import io.tidewater.table.history.HistoryColumns;
+import io.tidewater.table.history.TableHistory;
 import io.tidewater.table.metalog.ChangeColumns;
 import io.tidewater.table.metalog.Segment;
 import io.tidewater.table.metalog.Truncation;
@@ -76,6 +80,7 @@ final class TableDerivation {
     private final ColumnConversions conversions;
     private final MirrorState state;
     private final TableState table;
+    private final ScanRequest.Kind kind;
     private final boolean feed;
     private final boolean forPython;
     private final List<Column> columns;
@@ -97,20 +102,31 @@ final class TableDerivation {
         this.state = state;
         this.table = state.table(relation.tableId());
         this.feed = relation.feed();
-        this.columns = feed ? ChangeColumns.of(table.schema()) : table.schema().columns();
-        this.presentColumnIds =
-                ChangeColumns.of(table.schema()).stream().map(Column::id).collect(Collectors.toUnmodifiableSet());
+        this.kind = relation.kind();
+        this.columns = switch (kind) {
+            case ROWS -> table.schema().columns();
+            case FEED -> ChangeColumns.of(table.schema());
+            case HISTORY -> joined(table.schema().columns(), HistoryColumns.ALL);
+        };
+        this.presentColumnIds = joined(ChangeColumns.of(table.schema()), HistoryColumns.ALL).stream()
+                .map(Column::id)
+                .collect(Collectors.toUnmodifiableSet());
     }
 
     IcebergTable derive(UUID mirror, String location) throws IOException {
-        List<Part> found = feed ? feedParts() : targetParts();
+        List<Part> found = switch (kind) {
+            case ROWS -> targetParts();
+            case FEED -> feedParts();
+            case HISTORY -> joined(targetParts(), endedParts());
+        };
         List<Part> parts = found.isEmpty() ? List.of(placeholder()) : found;
         List<Serving> servings = columns.stream()
                 .map(column -> conversions.choose(column, state.database(), parts))
                 .toList();
         List<Serving.Converted> converted = Streams.stream(Iterables.filter(servings, Serving.Converted.class))
                 .toList();
-        boolean startsWithKey = !feed && table.schema().keyColumnIds().contains(1);
+        boolean startsWithKey =
+                kind == ScanRequest.Kind.ROWS && table.schema().keyColumnIds().contains(1);
         List<Content> contents = ColumnConversions.inWaves(
                         environment, parts, part -> conversions.content(part, columns, converted, startsWithKey))
                 .toList();
@@ -121,7 +137,9 @@ final class TableDerivation {
                 .set(
                         "tidewater.position",
                         Long.toString(state.applied().position().value()));
-        if (feed) {
+        if (kind == ScanRequest.Kind.HISTORY) {
+            describeHistory(snapshot);
+        } else if (feed) {
             snapshot.set("tidewater.oldest_position", Long.toString(oldestPosition()));
             snapshot.set(
                     "tidewater.skipped_positions",
@@ -168,6 +186,19 @@ final class TableDerivation {
         return new IcebergTable(table.schema(), metadata, metadataLocation, files);
     }
 
+    private void describeHistory(RowDelta snapshot) {
+        TableHistory history = state.histories().of(table.schema()).orElseThrow();
+        long oldest = Math.max(
+                history.gaps().getFirst().end().position(),
+                state.histories().horizon().position().value());
+        snapshot.set("tidewater.oldest_position", Long.toString(oldest));
+        snapshot.set(
+                "tidewater.gaps",
+                Stream.concat(history.gaps().stream().skip(1), history.losses().stream())
+                        .map(gap -> gap.first().position() + "-" + gap.end().position())
+                        .collect(Collectors.joining(",")));
+    }
+
     /**
      * A file is served as stored unless it lacks a value that Iceberg's schema cannot supply: the position of a large
      * transaction's chunk, a default such as NaN, a delete's null in place of a default, or a value of a former type.
@@ -180,7 +211,7 @@ final class TableDerivation {
                         ? resolved.get(i).id() == columns.get(i).id()
                         : isSuppliedBySchema(columns.get(i), resolved.get(i).initialDefault())
                                 // A refill has hidden all rows of a table's file with a former column.
-                                && !(feed && file.has(file.asStored(resolved.get(i)))));
+                                && !(kind != ScanRequest.Kind.ROWS && file.has(file.asStored(resolved.get(i)))));
         boolean deletesLackDefaults =
                 feed && mayHoldDeletes(file) && resolved.stream().anyMatch(column -> showsDefault(file, column));
         if (complete && !deletesLackDefaults) {
@@ -199,8 +230,8 @@ final class TableDerivation {
         }
         Supplier<EncodedFile> rewrite = () -> rewrites.run(file, columns, () -> {
             // An earlier copy of the table may have had another key.
-            var writer =
-                    new ParquetWriter(columns, feed ? List.of() : table.schema().keyColumnIds());
+            var writer = new ParquetWriter(
+                    columns, kind == ScanRequest.Kind.ROWS ? table.schema().keyColumnIds() : List.of());
             ParquetReader.open(file, ByteSource.of(environment, store, file).fetched(0, file.length()))
                     .blocks(resolved)
                     .forEachRemaining(block ->
@@ -240,8 +271,9 @@ final class TableDerivation {
     private TableMetadata emptyTable(UUID mirror, String location, List<Serving> servings) {
         Schema schema = IcebergValues.schema(servings);
         TableMetadata.Builder builder = TableMetadata.buildFromEmpty(FORMAT_VERSION)
-                .assignUUID(UUID.nameUUIDFromBytes(
-                                "%s/%d/%b".formatted(mirror, table.id(), feed).getBytes(UTF_8))
+                .assignUUID(UUID.nameUUIDFromBytes("%s/%d/%s"
+                                .formatted(mirror, table.id(), kind == ScanRequest.Kind.HISTORY ? kind : feed)
+                                .getBytes(UTF_8))
                         .toString())
                 .setLocation(location)
                 .setCurrentSchema(schema, schema.highestFieldId())
@@ -257,6 +289,36 @@ final class TableDerivation {
                         List.copyOf(table.files().values()),
                         file -> part(file.file(), columns, vectors.mask(file.deletes())))
                 .toList();
+    }
+
+    private List<Part> endedParts() {
+        TableHistory history = state.histories().of(table.schema()).orElseThrow();
+        List<Part> owed = new OwedVersions(environment, store, rewrites, history)
+                .parts(new DeleteVectors(environment, store, DELETE_VECTOR_CACHE_BYTES));
+        return joined(
+                ColumnConversions.inWaves(
+                                environment,
+                                history.files(),
+                                file -> endedPart(file.file(), history.schemas().descentOf(file.copyId())))
+                        .toList(),
+                owed);
+    }
+
+    private Part endedPart(DataFile file, Descent descent) {
+        Part part = part(file, columns.stream().map(descent::resolve).toList(), Mask.NONE);
+        return new Exactness(
+                        table.schema(),
+                        descent,
+                        new Segment(Segment.Kind.INSERTS, file, 0, Optional.empty()),
+                        Position.ZERO)
+                .firstFlaw(ByteSource.of(environment, store, file), Mask.NONE)
+                .map(reason -> refused(
+                        part,
+                        HistoryColumns.ALL,
+                        "InexactEntry",
+                        "A version that ended by position %d %s. Read those that ended later, or use SQL."
+                                .formatted(HistoryColumns.greatest(file, HistoryColumns.TO_POSITION), reason)))
+                .orElse(part);
     }
 
     private List<Part> feedParts() {

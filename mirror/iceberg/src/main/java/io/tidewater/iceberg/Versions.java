@@ -8,6 +8,7 @@ import io.tidewater.base.NodeContext;
 import io.tidewater.base.Settings;
 import io.tidewater.log.LogSlot;
 import io.tidewater.objects.ObjectStore;
+import io.tidewater.scan.ScanRequest;
 import io.tidewater.table.parquet.MissingFileException;
 import io.tidewater.table.state.MirrorState;
 import io.tidewater.table.state.VersionEntry;
@@ -16,6 +17,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.HttpURLConnection;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
@@ -45,7 +47,8 @@ final class Versions implements Connection.History {
      * @param forPython whether the reader is PyIceberg, which needs more defaults written into its files
      */
     record Pinned(long version, Relation relation, boolean forPython) {
-        private static final Pattern FOLDER = Pattern.compile("v(\\d{1,18})/(table|feed)-(\\d{1,9})(-python)?");
+        private static final List<String> KINDS = List.of("table", "feed", "history");
+        private static final Pattern FOLDER = Pattern.compile("v(\\d{1,18})/(table|feed|history)-(\\d{1,9})(-python)?");
 
         static Optional<Pinned> ofFolder(String folder) {
             Matcher parts = FOLDER.matcher(folder);
@@ -54,7 +57,7 @@ final class Versions implements Connection.History {
                             Long.parseLong(parts.group(1)),
                             new Relation(
                                     Integer.parseInt(parts.group(3)),
-                                    parts.group(2).equals("feed")),
+                                    ScanRequest.Kind.values()[KINDS.indexOf(parts.group(2))]),
                             parts.group(4) != null))
                     : Optional.empty();
         }
@@ -63,7 +66,7 @@ final class Versions implements Connection.History {
             return "v%d/%s-%d%s"
                     .formatted(
                             version,
-                            relation.feed() ? "feed" : "table",
+                            KINDS.get(relation.kind().ordinal()),
                             relation.tableId(),
                             forPython ? "-python" : "");
         }
@@ -130,6 +133,7 @@ final class Versions implements Connection.History {
         var latest = new Offered(applied.get(), context.environment().nanoTime());
         MirrorState state = offered.updateAndGet(last -> last != null
                                 && last.state.applied().equals(latest.state.applied())
+                                && last.state.histories().equals(latest.state.histories())
                                 && latest.sinceNanos - last.sinceNanos < retention.toNanos() / REUSED_PART
                         ? last
                         : latest)

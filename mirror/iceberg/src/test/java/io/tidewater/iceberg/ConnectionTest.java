@@ -210,6 +210,7 @@ class ConnectionTest implements Connection.History {
                 last.database(),
                 tables,
                 last.vacated(),
+                last.histories(),
                 last.pending(),
                 last.condemned(),
                 last.uses()));

@@ -13,17 +13,23 @@ import org.jspecify.annotations.Nullable;
 /**
  * One table reference of a statement.
  *
- * @param feed whether it reads the table's change feed rather than its rows
  * @param columnIds the columns to yield, in order; none if only the number of rows matters
  */
 public record ScanRequest(
         int tableId,
-        boolean feed,
+        Kind kind,
         List<Integer> columnIds,
         Filter filter,
         @Nullable TopN topN,
         List<SemiJoin> semiJoins,
         Use use) {
+    /** What it reads of the table. */
+    public enum Kind {
+        ROWS,
+        FEED,
+        HISTORY
+    }
+
     /**
      * What the statement does with the rows. Only {@code first} can change which the scan yields.
      *
@@ -59,11 +65,24 @@ public record ScanRequest(
             Filter filter,
             @Nullable TopN topN,
             List<SemiJoin> semiJoins) {
-        this(tableId, feed, columnIds, filter, topN, semiJoins, Use.UNKNOWN);
+        this(tableId, feed ? Kind.FEED : Kind.ROWS, columnIds, filter, topN, semiJoins, Use.UNKNOWN);
+    }
+
+    /** Whether it reads the table's feed or its history, in which keys repeat, rather than its rows. */
+    public boolean feed() {
+        return kind != Kind.ROWS;
+    }
+
+    public ScanRequest narrowed(Kind read, Filter more) {
+        return new ScanRequest(tableId, read, columnIds, Filter.and(filter, more), topN, semiJoins, use);
+    }
+
+    public ScanRequest withJoins(List<SemiJoin> joins) {
+        return new ScanRequest(tableId, kind, columnIds, filter, topN, joins, use);
     }
 
     public ScanRequest with(Use known) {
-        return new ScanRequest(tableId, feed, columnIds, filter, topN, semiJoins, known);
+        return new ScanRequest(tableId, kind, columnIds, filter, topN, semiJoins, known);
     }
 
     /** Whether its result can depend on a column's values. */

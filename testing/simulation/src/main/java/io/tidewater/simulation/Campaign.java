@@ -8,7 +8,7 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
 
-/** Runs many seeds side by side: {@code Campaign FIRST COUNT THREADS}. It prints each failure, and exits 1 if there is one. */
+/** Runs many seeds side by side: {@code Campaign FIRST COUNT THREADS [history]}. It prints each failure, and exits 1 if there is one. */
 public final class Campaign {
     /** What the seeds that passed add up to, and why the others failed. */
     public record Result(
@@ -20,13 +20,14 @@ public final class Campaign {
             long expiredPages,
             long indexJobs,
             long strays,
+            long histories,
             List<AssertionError> failures) {}
 
     private Campaign() {}
 
     public static void main(String[] arguments) {
         long count = Long.parseLong(arguments[1]);
-        Result result = run(Long.parseLong(arguments[0]), count, Integer.parseInt(arguments[2]));
+        Result result = run(Long.parseLong(arguments[0]), count, Integer.parseInt(arguments[2]), arguments.length > 3);
         result.failures().forEach(failure -> System.out.println(failure.getMessage()));
         result.failures().stream()
                 .limit(1)
@@ -38,18 +39,22 @@ public final class Campaign {
                 result.versions(),
                 result.epochs(),
                 result.indexJobs(),
-                result.answers());
+                result.answers() + result.histories());
         System.exit(result.failures().isEmpty() ? 0 : 1);
     }
 
     public static Result run(long first, long count, int threads) {
+        return run(first, count, threads, false);
+    }
+
+    public static Result run(long first, long count, int threads, boolean keepsHistory) {
         AtomicLong next = new AtomicLong(first);
         Queue<Simulation.Outcome> outcomes = new ConcurrentLinkedQueue<>();
         Queue<AssertionError> failures = new ConcurrentLinkedQueue<>();
         Environment.SYSTEM.inParallel(Collections.nCopies(threads, first + count), end -> {
             for (long seed; (seed = next.getAndIncrement()) < end; ) {
                 try {
-                    outcomes.add(Simulation.run(seed));
+                    outcomes.add(Simulation.run(seed, keepsHistory));
                 } catch (AssertionError e) {
                     failures.add(e);
                 }
@@ -65,6 +70,7 @@ public final class Campaign {
                 outcomes.stream().mapToLong(Simulation.Outcome::expiredPages).sum(),
                 outcomes.stream().mapToLong(Simulation.Outcome::indexJobs).sum(),
                 outcomes.stream().mapToLong(Simulation.Outcome::strays).sum(),
+                outcomes.stream().mapToLong(Simulation.Outcome::histories).sum(),
                 List.copyOf(failures));
     }
 }

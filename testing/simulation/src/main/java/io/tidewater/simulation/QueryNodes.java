@@ -81,6 +81,9 @@ final class QueryNodes {
             Duration thinking =
                     random.nextInt(8) == 0 ? upTo(plan.tablesRetention().multipliedBy(2)) : Duration.ZERO;
             analysts.read(follower, anyDatabase(), () -> host.delay(thinking));
+            if (plan.keepsHistory()) {
+                var _ = analysts.readHistory(follower, anyDatabase());
+            }
             return upTo(Duration.ofSeconds(2));
         });
         // Reads that scan nothing are quick enough to fall between the steps of a change of membership.

@@ -30,13 +30,18 @@ record RunPlan(
         Duration traffic,
 
         int queryNodes,
-        double seatShare) {
+        double seatShare,
+        boolean keepsHistory) {
     static final UUID MIRROR = new UUID(1, 1);
     static final int TINY_CACHE_BYTES = 50_000;
     /** Long enough for a takeover and the cleanup after it. */
     static final Duration LONGEST_STALL = Duration.ofSeconds(14);
 
     static RunPlan draw(RandomGenerator random) {
+        return draw(random, false);
+    }
+
+    static RunPlan draw(RandomGenerator random, boolean keepsHistory) {
         Limits limits = new Limits(
                 random.nextInt(1, 4),
                 pick(random, 4000, 30_000, 1 << 20),
@@ -68,12 +73,14 @@ record RunPlan(
                 Duration.ofSeconds(pick(random, 2, 4, 12)),
                 Duration.ofSeconds(pick(random, 5, 5, 10, 25)),
                 pick(random, 1, 2, 2, 3, 4, 6),
-                pick(random, 0, 50, 100, 100, 100, 100) / 100.0);
+                pick(random, 0, 50, 100, 100, 100, 100) / 100.0,
+                keepsHistory);
     }
 
     ApplyOptions apply(String name) {
         return new ApplyOptions(name, MIRROR, interval, changesRetention, tablesRetention, limits)
-                .withPurgeWithin(changesRetention.multipliedBy(2));
+                .withPurgeWithin(changesRetention.multipliedBy(2))
+                .withHistory(keepsHistory ? "*" : "", Duration.ofDays(400));
     }
 
     FollowerOptions query() {

@@ -54,7 +54,8 @@ public final class Simulation {
             long childrenFound,
             long expiredPages,
             long indexJobs,
-            long strays) {}
+            long strays,
+            long histories) {}
 
     private final RandomGenerator random;
     private final RunPlan plan;
@@ -70,9 +71,9 @@ public final class Simulation {
     private final List<Host> deposed = new ArrayList<>();
     private boolean healthy;
 
-    private Simulation(long seed) {
+    private Simulation(long seed, boolean keepsHistory) {
         random = new SplittableRandom(seed);
-        plan = RunPlan.draw(random);
+        plan = RunPlan.draw(random, keepsHistory);
         ledger = new Ledger(source, scheduler::nanos, plan.tablesRetention(), plan.changesRetention(), scheduler::fail);
         network = new Network(scheduler, ledger, random, RunPlan.LONGEST_STALL);
         analysts = new Analysts(source, random);
@@ -84,7 +85,12 @@ public final class Simulation {
 
     /** Throws {@link AssertionError}, with the seed, if a promise is broken or a node meets a bug. */
     public static Outcome run(long seed) {
-        Simulation simulation = new Simulation(seed);
+        return run(seed, false);
+    }
+
+    /** @param keepsHistory whether every table keeps its past, which is then checked too */
+    public static Outcome run(long seed, boolean keepsHistory) {
+        Simulation simulation = new Simulation(seed, keepsHistory);
         try {
             simulation.scheduler.run(simulation.clock, simulation::play);
         } catch (AssertionError | RuntimeException e) {
@@ -100,7 +106,8 @@ public final class Simulation {
                 simulation.analysts.childrenFound(),
                 simulation.ledger.expiredPages(),
                 simulation.ledger.indexJobs(),
-                simulation.ledger.strays());
+                simulation.ledger.strays(),
+                simulation.analysts.historiesChecked());
     }
 
     private void play() {
@@ -254,6 +261,10 @@ public final class Simulation {
         Promise.DURABLE.require(
                 analysts.read(node, database, () -> {}).equals(OptionalLong.of(source.position())),
                 "a new node cannot read all of %s",
+                database);
+        Promise.DURABLE.require(
+                !plan.keepsHistory() || analysts.readHistory(node, database),
+                "a new node cannot read the histories in %s",
                 database);
     }
 

@@ -27,6 +27,16 @@ class SimulationTest {
         assertThat(result.strays()).isGreaterThan(SEEDS);
     }
 
+    @Test
+    void historiesAreExactUnderFaults() {
+        int seeds = SEEDS / 5;
+        Campaign.Result result =
+                Campaign.run(SEEDS, seeds, Math.min(4, Runtime.getRuntime().availableProcessors()), true);
+
+        assertThat(result.failures()).isEmpty();
+        assertThat(result.histories()).isGreaterThan(seeds * 5L);
+    }
+
     @ParameterizedTest
     @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8})
     void aSeedRepeatsExactly(long seed) {

@@ -5,6 +5,7 @@ import io.tidewater.apply.work.Workbench;
 import io.tidewater.log.Chain;
 import io.tidewater.log.Entry;
 import io.tidewater.log.Epoch;
+import io.tidewater.table.history.Histories;
 import io.tidewater.table.metalog.Commit;
 import io.tidewater.table.metalog.Metalog;
 import io.tidewater.table.metalog.MetalogEntry;
@@ -86,6 +87,7 @@ public final class Refounder {
                 Attributes.NONE,
                 TreePMap.empty(),
                 lostFeeds(span),
+                Histories.NONE,
                 TreePMap.empty(),
                 TreePMap.empty(),
                 HashTreePMap.empty());

@@ -14,7 +14,10 @@ import io.tidewater.apply.work.Inputs;
 import io.tidewater.apply.work.Outputs;
 import io.tidewater.apply.work.Tiers;
 import io.tidewater.apply.work.Workbench;
+import io.tidewater.table.history.HistoryColumns;
 import io.tidewater.table.parquet.DataFile;
+import io.tidewater.table.schema.Refill;
+import io.tidewater.table.schema.TableSchema;
 import io.tidewater.table.state.DeleteVectors;
 import io.tidewater.table.state.MirrorState;
 import io.tidewater.table.state.TableState;
@@ -106,6 +109,14 @@ public final class TargetCompactor {
         Map<Integer, Integer> postponed = new HashMap<>();
         List<Rewrite> small = new ArrayList<>();
         for (TableState table : state.tables().values()) {
+            boolean hasHistory = state.histories().of(table.schema()).isPresent();
+            // Writing them again would give the rows' past values the type that their column is getting.
+            if (hasHistory
+                    && table.schema().columns().stream()
+                            .anyMatch(column -> Refill.since(column).isPresent())) {
+                continue;
+            }
+            TableSchema written = hasHistory ? HistoryColumns.dated(table.schema()) : table.schema();
             int depth = Math.max(depthOfRound(), unfinished.getOrDefault(table.id(), 0));
             List<TargetFile> files = Lists.newArrayList(
                             Iterables.limit(table.files().descendingMap().values(), depth))
@@ -113,7 +124,7 @@ public final class TargetCompactor {
             if (files.stream().anyMatch(file -> planner.awaitsRewrite(table.schema(), file))) {
                 postponed.put(table.id(), depth);
             }
-            for (Rewrite job : planner.plan(table.schema(), files, busy, nowMicros)) {
+            for (Rewrite job : planner.plan(written, files, busy, nowMicros)) {
                 if (job.bytes() < bench.limits().settledBytes()) {
                     small.add(job);
                 } else if (posted.jobs().size() < MOST_POSTED) {

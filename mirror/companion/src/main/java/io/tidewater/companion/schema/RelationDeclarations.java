@@ -190,9 +190,9 @@ final class RelationDeclarations {
                 needs);
     }
 
-    /** A feed keeps the labels that an enum had when each row was written. */
+    /** A feed or a history keeps the labels that an enum had when each row was written. */
     private boolean hasFormerLabels(ObjectName relation, Attribute column) {
-        return relation.name().endsWith("$changes")
+        return (relation.name().endsWith("$changes") || relation.name().endsWith("$history"))
                 && column.type.scalar().is(Kind.ENUM)
                 && !catalog().formerLabels(column.type.scalar()).isEmpty();
     }

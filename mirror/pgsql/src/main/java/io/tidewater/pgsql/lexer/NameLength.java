@@ -2,6 +2,8 @@ package io.tidewater.pgsql.lexer;
 
 import com.google.common.base.Ascii;
 import java.nio.charset.Charset;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /** How an encoding measures a name, which PostgreSQL cuts to 63 bytes. */
 public enum NameLength {
@@ -15,12 +17,13 @@ public enum NameLength {
     EUC_TW;
 
     static final int MAX_BYTES = 63;
-    private static final String FEED_SUFFIX = "$changes";
+    private static final Pattern SUFFIX = Pattern.compile("\\$(changes|history)$");
 
-    /** A feed's suffix comes on top of the limit. Cut off, it would leave the name of the table itself. */
+    /** The suffix of a feed or a history comes on top of the limit. Cut off, it would leave the name of the table itself. */
     public String cut(String name) {
-        return name.endsWith(FEED_SUFFIX)
-                ? head(name.substring(0, name.length() - FEED_SUFFIX.length()), MAX_BYTES) + FEED_SUFFIX
+        Matcher suffix = name.indexOf('$') < 0 ? null : SUFFIX.matcher(name);
+        return suffix != null && suffix.find()
+                ? head(name.substring(0, suffix.start()), MAX_BYTES) + suffix.group()
                 : head(name, MAX_BYTES);
     }
 

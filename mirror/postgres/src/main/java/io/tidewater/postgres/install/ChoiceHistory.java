@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.common.collect.Sets;
 import io.tidewater.base.ClusterConfig;
 import io.tidewater.base.Json;
+import io.tidewater.base.NamePatterns;
 import io.tidewater.base.Setting;
 import io.tidewater.base.Settings;
 import io.tidewater.base.UserError;
@@ -122,7 +123,7 @@ public record ChoiceHistory(
             // A file that has lost a line is no older one, and no more meant.
             Attributes emptied = present;
             for (Setting<String> setting : EXCLUSIONS) {
-                if (Patterns.items(config.get(setting)).isEmpty()) {
+                if (NamePatterns.items(config.get(setting)).isEmpty()) {
                     emptied = emptied.with(setting.name(), Optional.empty());
                 }
             }
@@ -153,11 +154,11 @@ public record ChoiceHistory(
     }
 
     private static boolean covers(Attributes choice, Setting<String> setting, String item) {
-        return Patterns.covers(setting, text(choice, setting), item);
+        return NamePatterns.covers(setting, text(choice, setting), item);
     }
 
     private static Set<String> patterns(Attributes choice, Setting<String> setting) {
-        return new LinkedHashSet<>(Patterns.items(text(choice, setting)));
+        return new LinkedHashSet<>(NamePatterns.items(text(choice, setting)));
     }
 
     private static String text(Attributes choice, Setting<?> setting) {

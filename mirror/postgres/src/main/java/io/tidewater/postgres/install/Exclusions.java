@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.collect.Streams;
 import io.tidewater.base.ClusterConfig;
 import io.tidewater.base.Json;
+import io.tidewater.base.NamePatterns;
 import io.tidewater.base.Setting;
 import io.tidewater.base.Settings;
 import io.tidewater.base.UserError;
@@ -50,13 +51,13 @@ public final class Exclusions {
     /** Whether any table or column is excluded. Nothing is withheld otherwise. */
     public static boolean areSet(ClusterConfig config) {
         return Stream.of(Settings.SOURCE_EXCLUDE_TABLES, Settings.SOURCE_EXCLUDE_COLUMNS)
-                .anyMatch(setting -> !Patterns.items(config.get(setting)).isEmpty());
+                .anyMatch(setting -> !NamePatterns.items(config.get(setting)).isEmpty());
     }
 
     /** Whether a {@link #choice} sets this very pattern. */
     static boolean sets(Attributes choice, Setting<String> setting, String pattern) {
         return choice.get(setting.name()).stream()
-                .anyMatch(list -> Patterns.items(list).contains(pattern));
+                .anyMatch(list -> NamePatterns.items(list).contains(pattern));
     }
 
     /** Names the last change of those settings, if there has been one. */

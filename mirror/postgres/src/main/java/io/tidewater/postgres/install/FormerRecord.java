@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tidewater.base.ClusterConfig;
 import io.tidewater.base.Json;
+import io.tidewater.base.NamePatterns;
 import io.tidewater.base.Settings;
 import io.tidewater.postgres.schema.MirroredTable;
 import io.tidewater.table.schema.Column;
@@ -31,7 +32,7 @@ final class FormerRecord {
             return;
         }
         record.put("allow_list", "upgrade");
-        List<String> patterns = Patterns.items(config.get(Settings.SOURCE_EXCLUDE_COLUMNS));
+        List<String> patterns = NamePatterns.items(config.get(Settings.SOURCE_EXCLUDE_COLUMNS));
         for (MirroredTable table : mirrored) {
             ObjectNode entry =
                     record.withObjectProperty(Long.toString(table.source().oid()));

@@ -1,6 +1,7 @@
 package io.tidewater.postgres.install;
 
 import io.tidewater.base.ClusterConfig;
+import io.tidewater.base.NamePatterns;
 import io.tidewater.base.Settings;
 import io.tidewater.base.UserError;
 import io.tidewater.postgres.connection.SourceConnection;
@@ -25,9 +26,9 @@ public final class IncludedTables {
         }
         String inForce =
                 link.one("SELECT coalesce(@mirror@.settings() ->> 'include_tables', '^()$')", row -> row.getString(1));
-        List<String> items = Patterns.items(config.get(Settings.SOURCE_TABLES));
+        List<String> items = NamePatterns.items(config.get(Settings.SOURCE_TABLES));
         for (String item : items.isEmpty() ? List.of("") : items) {
-            String expression = Patterns.tables(item);
+            String expression = NamePatterns.tables(item);
             if (!Exclusions.sets(earlier, Settings.SOURCE_TABLES, item)
                     && !alternatives(inForce).contains(alternatives(expression))
                     && !link.test("""

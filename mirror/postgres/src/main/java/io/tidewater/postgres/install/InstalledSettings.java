@@ -3,6 +3,7 @@ package io.tidewater.postgres.install;
 import com.google.common.collect.Maps;
 import io.tidewater.base.ClusterConfig;
 import io.tidewater.base.Json;
+import io.tidewater.base.NamePatterns;
 import io.tidewater.base.Setting;
 import io.tidewater.base.Settings;
 import io.tidewater.base.UserError;
@@ -51,25 +52,26 @@ public record InstalledSettings(
     public record Allowance(String expression, boolean exact) {
         static Map<String, Allowance> of(String list, UnaryOperator<String> toExpression) {
             return Maps.toMap(
-                    Patterns.items(list), item -> new Allowance(toExpression.apply(item), Patterns.isExact(item)));
+                    NamePatterns.items(list),
+                    item -> new Allowance(toExpression.apply(item), NamePatterns.isExact(item)));
         }
     }
 
     public static InstalledSettings of(ClusterConfig config) {
         return new InstalledSettings(
-                Patterns.tables(config.get(Settings.SOURCE_TABLES)),
-                Patterns.tables(config.get(Settings.SOURCE_EXCLUDE_TABLES)),
-                Maps.toMap(Patterns.items(config.get(Settings.SOURCE_EXCLUDE_TABLES)), Patterns::tables),
-                Patterns.items(config.get(Settings.SOURCE_EXCLUDE_COLUMNS)).stream()
+                NamePatterns.tables(config.get(Settings.SOURCE_TABLES)),
+                NamePatterns.tables(config.get(Settings.SOURCE_EXCLUDE_TABLES)),
+                Maps.toMap(NamePatterns.items(config.get(Settings.SOURCE_EXCLUDE_TABLES)), NamePatterns::tables),
+                NamePatterns.items(config.get(Settings.SOURCE_EXCLUDE_COLUMNS)).stream()
                         .distinct()
                         .collect(Collectors.toMap(
                                 item -> item,
-                                item -> new Exclusion(Patterns.columns(item), Patterns.columnName(item)))),
-                Patterns.tables(config.get(Settings.SOURCE_ALLOW_TABLES)),
-                Patterns.columns(config.get(Settings.SOURCE_ALLOW_COLUMNS)),
+                                item -> new Exclusion(NamePatterns.columns(item), NamePatterns.columnName(item)))),
+                NamePatterns.tables(config.get(Settings.SOURCE_ALLOW_TABLES)),
+                NamePatterns.columns(config.get(Settings.SOURCE_ALLOW_COLUMNS)),
                 new Allowances(
-                        Allowance.of(config.get(Settings.SOURCE_ALLOW_TABLES), Patterns::tables),
-                        Allowance.of(config.get(Settings.SOURCE_ALLOW_COLUMNS), Patterns::columns)),
+                        Allowance.of(config.get(Settings.SOURCE_ALLOW_TABLES), NamePatterns::tables),
+                        Allowance.of(config.get(Settings.SOURCE_ALLOW_COLUMNS), NamePatterns::columns)),
                 Exclusions.choice(config),
                 config.get(Settings.SOURCE_GUARD).equals("on"),
                 config.get(Settings.SOURCE_MAX_BACKLOG).orElse(DEFAULT_MAX_BACKLOG));
@@ -110,8 +112,8 @@ public record InstalledSettings(
             Setting<String> setting,
             Predicate<String> wasSet) {
         boolean ofColumns = setting.equals(Settings.SOURCE_EXCLUDE_COLUMNS);
-        for (String item : Patterns.items(config.get(setting))) {
-            String expression = ofColumns ? Patterns.columns(item) : Patterns.tables(item);
+        for (String item : NamePatterns.items(config.get(setting))) {
+            String expression = ofColumns ? NamePatterns.columns(item) : NamePatterns.tables(item);
             if (!Exclusions.sets(earlier, setting, item)
                     && !wasSet.test(item)
                     && !link.test("""

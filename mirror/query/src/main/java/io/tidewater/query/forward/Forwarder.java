@@ -129,10 +129,7 @@ public final class Forwarder {
 
     /** Empty if only this node can compute it. */
     private static Optional<RunInputs> inputsOf(BoundQuery query) {
-        return query.execution() instanceof RunInputs inputs
-                        && !inputs.hasActed()
-                        && query.plan().isRepeatable()
-                        && !query.plan().readsOwnTable()
+        return query.execution() instanceof RunInputs inputs && !inputs.hasActed() && query.isRepeatableElsewhere()
                 ? Optional.of(inputs)
                 : Optional.empty();
     }

@@ -103,7 +103,7 @@ record PlanDefinition(
         var _ = SourceZones.of(at.database());
 
         var rights = new Rights(
-                new Grants(owner, asSource, Selection.ALL, Selection.ALL, unrestricted),
+                new Grants(owner, asSource, Selection.ALL, Selection.ALL, unrestricted, Selection.ALL),
                 record,
                 role.map(oid -> record.role(oid).orElseThrow().reaching(reach)));
         var path = new SearchPath(searchPath, record.searcher(actsAs, closedSchemas));

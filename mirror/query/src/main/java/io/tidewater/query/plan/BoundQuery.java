@@ -18,6 +18,7 @@ import io.tidewater.scan.Scan;
 import io.tidewater.scan.ScanCounts;
 import io.tidewater.scan.ScanRequest;
 import io.tidewater.scan.cache.BoundedCache.Weighed;
+import io.tidewater.scan.snapshot.Snapshot;
 import io.tidewater.table.filter.Filter;
 import io.tidewater.table.filter.SemiJoin;
 import io.tidewater.table.filter.TopN;
@@ -220,6 +221,14 @@ public final class BoundQuery {
         return requests.stream().anyMatch(ScanRequest::feed);
     }
 
+    /** Whether a shape or another node could answer it. They know no own table, and no position that only the tables' histories reach. */
+    public boolean isRepeatableElsewhere() {
+        Snapshot read = scope.snapshotIfRead();
+        return plan.isRepeatable()
+                && !plan.readsOwnTable()
+                && (read == null || read.rebuiltFrom().isEmpty());
+    }
+
     public RunScope scope() {
         return scope;
     }
@@ -258,7 +267,7 @@ public final class BoundQuery {
                     ScanRequest request = all.get(place);
                     return new ScanRequest(
                             request.tableId(),
-                            request.feed(),
+                            request.kind(),
                             request.columnIds(),
                             more.containsKey(place) ? Filter.and(request.filter(), more.get(place)) : request.filter(),
                             request.topN(),

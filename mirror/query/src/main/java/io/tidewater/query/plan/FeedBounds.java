@@ -111,7 +111,7 @@ public final class FeedBounds {
         return plan.translation().scans().stream()
                 .filter(scan -> plan.requestIndex(scan.index()) >= 0)
                 .map(scan -> read(scan, query))
-                .filter(read -> read.request().feed())
+                .filter(read -> read.request().kind() == ScanRequest.Kind.FEED)
                 .toList();
     }
 

@@ -316,7 +316,7 @@ public final class QueryPlan {
     }
 
     private boolean hasNoVaryingPart() {
-        return !translation.isVolatile() && mirrored.stream().noneMatch(Mirrored::feed);
+        return !translation.isVolatile() && mirrored.stream().allMatch(Mirrored::isTable);
     }
 
     /** Whether running it twice costs little and changes nothing, going by its last run in any session. */
@@ -346,7 +346,7 @@ public final class QueryPlan {
             Binding.ScanBounds bounds = binding.scans().get(scan.index());
             requests.add(new ScanRequest(
                     mirrored.get(i).schema().id(),
-                    mirrored.get(i).feed(),
+                    mirrored.get(i).kind(),
                     scan.outputs().stream().map(output -> output.column().id()).toList(),
                     bounds.filter(),
                     bounds.topN(),
@@ -354,7 +354,8 @@ public final class QueryPlan {
                             .map(join ->
                                     new SemiJoin(join.columnId(), requestIndex(join.otherScan()), join.otherColumnId()))
                             .filter(join -> join.otherScan() >= 0)
-                            .toList()));
+                            .toList(),
+                    ScanRequest.Use.UNKNOWN));
         }
         return requests;
     }

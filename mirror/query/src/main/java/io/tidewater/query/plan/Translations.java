@@ -29,6 +29,7 @@ import java.lang.ref.SoftReference;
 import java.time.Duration;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.IntFunction;
@@ -48,14 +49,15 @@ public final class Translations {
     private static final long MAX_CHARACTERS = Math.min(8 << 20, HeapShare.TRANSLATIONS.bytes() / BYTES_PER_CHARACTER);
 
     /** Snapshots share one list and one set of attributes for as long as their schemas hold, so identity will do. */
-    private record Schemas(List<TableSchema> tables, Attributes database, OwnObjects own) {
+    private record Schemas(List<TableSchema> tables, Attributes database, OwnObjects own, Set<Integer> historyIds) {
         @Override
         @SuppressWarnings("ReferenceEquality")
         public boolean equals(Object other) {
             return other instanceof Schemas that
                     && tables == that.tables
                     && database == that.database
-                    && own == that.own;
+                    && own == that.own
+                    && historyIds.equals(that.historyIds);
         }
 
         @Override
@@ -160,7 +162,8 @@ public final class Translations {
     private final LoadingCache<Schemas, RelationNamespace> namespaces = Caffeine.newBuilder()
             .executor(Runnable::run)
             .maximumSize(16)
-            .build(schemas -> new RelationNamespace(schemas.tables(), schemas.database(), schemas.own()));
+            .build(schemas ->
+                    new RelationNamespace(schemas.tables(), schemas.database(), schemas.own(), schemas.historyIds()));
 
     private final RecurringCache<Key, Cached> plans = new RecurringCache<>(MAX_CHARACTERS, Cached::characters);
 
@@ -178,7 +181,7 @@ public final class Translations {
     }
 
     public RelationNamespace namespace(Snapshot snapshot, OwnObjects own) {
-        return namespaces.get(new Schemas(snapshot.tables(), snapshot.database(), own));
+        return namespaces.get(new Schemas(snapshot.tables(), snapshot.database(), own, snapshot.historyIds()));
     }
 
     /**

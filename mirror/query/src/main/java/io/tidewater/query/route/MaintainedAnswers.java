@@ -95,6 +95,7 @@ public final class MaintainedAnswers {
     public boolean hasAnswer(BoundQuery query) {
         Form form = forms.getIfPresent(query.plan());
         return form != null
+                && isEligible(query)
                 && (form.rest == null
                         ? form.whole.isKept(run(query))
                         : form.parts.stream().allMatch(part -> part.statement.isKept(run(query))));
@@ -103,7 +104,7 @@ public final class MaintainedAnswers {
     /** Empty if neither the query nor any part of it has a shape. */
     public Optional<Form> formOf(BoundQuery query) {
         return Optional.of(query)
-                .filter(_ -> isEligible(query.plan()))
+                .filter(this::isEligible)
                 .map(this::form)
                 .filter(form -> form.rest != null || form.whole.hasShape());
     }
@@ -170,7 +171,7 @@ public final class MaintainedAnswers {
         if (shapes.policy().memoryBytes() == 0) {
             return Statement.Verdict.no("query.maintained_memory is 0");
         }
-        if (!isEligible(query.plan())) {
+        if (!isEligible(query)) {
             return Statement.Verdict.no("its answer depends on more than the rows of mirrored tables");
         }
         Form form = form(query);
@@ -185,11 +186,10 @@ public final class MaintainedAnswers {
                 parts.stream().map(Statement.Verdict::text).collect(Collectors.joining("; ", "in parts: ", "")));
     }
 
-    private boolean isEligible(QueryPlan plan) {
+    private boolean isEligible(BoundQuery query) {
         return shapes.policy().memoryBytes() > 0
-                && plan.isRepeatable()
-                && !plan.readsOwnTable()
-                && !plan.translation().scans().isEmpty();
+                && query.isRepeatableElsewhere()
+                && !query.plan().translation().scans().isEmpty();
     }
 
     private Form form(BoundQuery query) {

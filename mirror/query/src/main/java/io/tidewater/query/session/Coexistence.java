@@ -148,7 +148,7 @@ final class Coexistence {
             Predicate<Rights> isSameUnder) {
         Snapshot newest = shared.mirror().latest(Database.LIVE).orElse(read);
         var live = new Redefinitions.At(newest, shared.translations().namespace(newest, views.seen()));
-        var then = new Redefinitions.At(read, namespace);
+        var then = new Redefinitions.At(read.rebuiltFrom().orElse(read), namespace);
         List<Change> changes =
                 search.apply(new Redefinitions(rights, then, live.position() > then.position() ? live : then));
         if (changes.isEmpty()) {

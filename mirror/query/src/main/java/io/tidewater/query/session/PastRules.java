@@ -17,6 +17,7 @@ import io.tidewater.query.plan.BoundQuery;
 import io.tidewater.query.system.Redefinitions;
 import io.tidewater.query.system.RelationNamespace;
 import io.tidewater.scan.ScanRequest;
+import io.tidewater.scan.history.HistorySnapshot;
 import io.tidewater.scan.snapshot.AsOf;
 import io.tidewater.scan.snapshot.Snapshot;
 import io.tidewater.table.access.PresentTables;
@@ -66,6 +67,14 @@ final class PastRules {
 
     /** Throws if reading the past would get around what has been decided since. */
     static void check(BoundQuery query, Rights rights, Snapshot past, Snapshot present) {
+
+        for (int index = 0; index < query.requests().size(); index++) {
+            past.requireReadable(query.requests().get(index));
+            if (!query.requests().get(index).feed()) {
+                HistorySnapshot.requireNoGap(present, query.plan().tableOfRequest(index), past.position());
+            }
+        }
+        requireHistoryGrants(query, rights, past);
         AccessBasis basis = query.plan().translation().accessBasis();
         if (basis.policiesReadTables()) {
             throw refusal("a row security policy reads other tables");
@@ -80,10 +89,25 @@ final class PastRules {
         checkFields(query, past, present);
     }
 
+    /** Beyond {@code tables.retention} each table that is read takes the grant of its history, through a view too. */
+    static void requireHistoryGrants(BoundQuery query, Rights rights, Snapshot read) {
+        read.rebuiltFrom().stream()
+                .flatMap(present -> present.tables().stream())
+                .filter(table -> !rights.grants().coversHistory(table)
+                        && query.requests().stream().anyMatch(request -> request.tableId() == table.id()))
+                .findFirst()
+                .ifPresent(table -> {
+                    throw new PgException(
+                                    SqlState.INSUFFICIENT_PRIVILEGE,
+                                    "permission denied for the history of table " + table.name())
+                            .withDetail("A read further back than tables.retention needs a grant of it.");
+                });
+    }
+
     /** For any read whose tables are described as at an earlier position, as in {@code applied}. */
     static void checkFields(BoundQuery query, Snapshot past, Snapshot present) {
         for (int index = 0; index < query.requests().size(); index++) {
-            if (query.requests().get(index).feed()) {
+            if (query.requests().get(index).kind() == ScanRequest.Kind.FEED) {
                 checkFields(query.plan().tableOfRequest(index), query.requests().get(index), past, present);
             }
         }

@@ -668,8 +668,10 @@ public final class QueryRunner implements AutoCloseable {
         Runnable stillMirrored =
                 () -> read.flatMap(at -> shared.users().access().tablesAfter(at.position()))
                         .ifPresent(present -> PastRules.requireStillMirrored(run, present));
-        Runnable stillAllowed = rights.watch(
-                read, computed.rights(), stillMirrored, now -> requireSameUnder(now, computed, query, run.plan()));
+        Runnable stillAllowed = rights.watch(read, computed.rights(), stillMirrored, now -> {
+            requireSameUnder(now, computed, query, run.plan());
+            read.ifPresent(at -> PastRules.requireHistoryGrants(run, now, at));
+        });
         return () -> {
             style.run();
             stillAllowed.run();

@@ -15,6 +15,7 @@ import io.tidewater.query.view.OwnState;
 import io.tidewater.query.view.StoredFile;
 import io.tidewater.query.view.StoredTable;
 import io.tidewater.query.view.StoredView;
+import io.tidewater.scan.ScanRequest;
 import io.tidewater.scan.snapshot.Snapshot;
 import io.tidewater.table.access.Rights;
 import io.tidewater.table.schema.CatalogFacts;
@@ -61,6 +62,9 @@ public final class CatalogRows {
         INDEX,
         CONSTRAINT;
 
+        /** An oid is unique only within its catalog, and no constraint is in {@code pg_class}. */
+        static final Part HISTORY = CONSTRAINT;
+
         long oid(TableSchema table) {
             return oid(table.id());
         }
@@ -96,6 +100,7 @@ public final class CatalogRows {
     private final SearchPath path;
     private final List<TableSchema> tables;
     private final List<TableSchema> feeds;
+    private final List<TableSchema> histories;
     private final List<SourceView> views;
     private final List<StoredView> ownViews;
     private final List<StoredTable> ownTables;
@@ -131,6 +136,11 @@ public final class CatalogRows {
         tables = namespace.tables().stream()
                 .filter(table -> rights.allows(table, Rights.Use.QUERY))
                 .filter(table -> !(forDump && MaterializedViews.isUnpopulated(table)))
+                .toList();
+        histories = namespace.tables().stream()
+                .filter(table -> namespace.hasHistory(table)
+                        && rights.allows(table, Rights.Use.HISTORY)
+                        && namespace.contains(new Mirrored(table, ScanRequest.Kind.HISTORY)))
                 .toList();
         feeds = namespace.tables().stream()
                 .filter(table -> rights.allows(table, Rights.Use.FEED))
@@ -373,6 +383,8 @@ public final class CatalogRows {
                                 .query(view)
                                 .filter(_ -> texts.get().shows(view))
                                 .orElse(null)));
+        histories.forEach(
+                table -> out.add().with("oid", Part.HISTORY.oid(table)).with("query", "/* a history */"));
         feeds.forEach(table -> out.add().with("oid", Part.FEED.oid(table)).with("query", "/* a change feed */"));
         temporaries.stream()
                 .filter(relation -> relation.kind() == 'v')
@@ -435,6 +447,7 @@ public final class CatalogRows {
         if (tables.stream().noneMatch(table -> table.namespace().equals(SystemSchema.OWN))) {
             OwnExtension.addMember("pg_namespace", schemaOid(SystemSchema.OWN), out);
         }
+        histories.forEach(table -> OwnExtension.addMember("pg_class", Part.HISTORY.oid(table), out));
         feeds.forEach(table -> OwnExtension.addMember("pg_class", Part.FEED.oid(table), out));
         types.get().opaqueIds().forEach(oid -> OwnExtension.addMember("pg_type", oid, out));
         collations
@@ -738,6 +751,15 @@ public final class CatalogRows {
         }
         partitions.get().partitions().forEach(partition -> entries.add(entryOf(partition)));
         temporaries.stream().flatMap(CatalogRows::entriesOf).forEach(entries::add);
+        for (TableSchema table : histories) {
+            var history = new Mirrored(table, ScanRequest.Kind.HISTORY);
+            entries.add(new Entry(
+                    Part.HISTORY.oid(table),
+                    table.namespace(),
+                    history.name(),
+                    'v',
+                    () -> CatalogColumn.of(history.columns())));
+        }
         for (TableSchema table : feeds) {
             var feed = new Mirrored(table, true);
             if (namespace.contains(feed)) {

@@ -7,6 +7,7 @@ import io.tidewater.dialect.Relation;
 import io.tidewater.pgsql.type.Field;
 import io.tidewater.query.system.CatalogRows.Part;
 import io.tidewater.query.view.StoredTable;
+import io.tidewater.scan.ScanRequest;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
@@ -34,6 +35,8 @@ final class ColumnOrigins {
         if (own.isPresent()) {
             return byName(
                     Part.TABLE.oid(own.get().id()), CatalogColumn.of(own.get().schema()));
+        } else if (table != null && table.kind() == ScanRequest.Kind.HISTORY) {
+            return Map.of();
         } else if (table != null) {
             return table.feed()
                     ? byName(Part.FEED.oid(table.schema()), CatalogColumn.of(table.columns()))

@@ -1,11 +1,15 @@
 package io.tidewater.query.system;
 
+import static io.tidewater.table.history.HistoryColumns.joined;
+
 import io.tidewater.dialect.Relation;
 import io.tidewater.dialect.ResultColumn;
 import io.tidewater.dialect.collation.CollationAttributes;
 import io.tidewater.dialect.type.SqlType;
 import io.tidewater.pgsql.PgException;
+import io.tidewater.scan.ScanRequest;
 import io.tidewater.table.access.Rights;
+import io.tidewater.table.history.HistoryColumns;
 import io.tidewater.table.metalog.ChangeColumns;
 import io.tidewater.table.schema.Column;
 import io.tidewater.table.schema.ColumnType;
@@ -25,27 +29,57 @@ import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
-/** A mirrored table, or its change feed. */
-public record Mirrored(TableSchema schema, boolean feed) {
+/** A mirrored table, its change feed, or its history. */
+public record Mirrored(TableSchema schema, ScanRequest.Kind kind) {
+    static final String HISTORY_SUFFIX = "$history";
     static final String FEED_SUFFIX = "$changes";
 
+    public Mirrored(TableSchema schema, boolean feed) {
+        this(schema, feed ? ScanRequest.Kind.FEED : ScanRequest.Kind.ROWS);
+    }
+
+    public boolean feed() {
+        return kind == ScanRequest.Kind.FEED;
+    }
+
+    /** Whether it is the table itself. */
+    public boolean isTable() {
+        return kind == ScanRequest.Kind.ROWS;
+    }
+
     public String name() {
-        return feed ? schema.name() + FEED_SUFFIX : schema.name();
+        return switch (kind) {
+            case ROWS -> schema.name();
+            case FEED -> schema.name() + FEED_SUFFIX;
+            case HISTORY -> schema.name() + HISTORY_SUFFIX;
+        };
+    }
+
+    /** What a query of it takes. */
+    Rights.Use use() {
+        return switch (kind) {
+            case ROWS -> Rights.Use.QUERY;
+            case FEED -> Rights.Use.FEED;
+            case HISTORY -> Rights.Use.HISTORY;
+        };
     }
 
     List<Column> columns() {
-        return feed ? ChangeColumns.of(schema) : schema.sourceColumns();
+        return switch (kind) {
+            case ROWS -> schema.sourceColumns();
+            case FEED -> ChangeColumns.of(schema);
+            case HISTORY -> joined(schema.sourceColumns(), HistoryColumns.ALL);
+        };
     }
 
     /** Gives the error for rights that do not cover it. */
     Function<Rights, Optional<PgException>> rule() {
         Rights.Target target = Rights.Target.of(schema);
-        return rights -> rights.denial(target, feed ? Rights.Use.FEED : Rights.Use.QUERY)
-                .map(denial -> Denials.of(denial, "table " + name()));
+        return rights -> rights.denial(target, use()).map(denial -> Denials.of(denial, "table " + name()));
     }
 
     boolean isPartitioned() {
-        return !feed && schema.attributes().get("partitioned").isPresent();
+        return isTable() && schema.attributes().get("partitioned").isPresent();
     }
 
     /** A feed has no generated ones, since a delete lacks the values to compute them from. */
@@ -65,7 +99,7 @@ public record Mirrored(TableSchema schema, boolean feed) {
     }
 
     List<Relation.Computed> unloggedGenerations() {
-        return feed
+        return feed()
                 ? List.of()
                 : GeneratedColumn.of(schema.attributes()).stream()
                         .map(column -> new Relation.Computed(
@@ -80,7 +114,7 @@ public record Mirrored(TableSchema schema, boolean feed) {
     }
 
     Set<String> generatedColumns() {
-        Set<Integer> numbers = feed
+        Set<Integer> numbers = feed()
                 ? Set.of()
                 : Generation.of(schema).stream().map(Generation::id).collect(Collectors.toSet());
         return Stream.concat(
@@ -105,7 +139,7 @@ public record Mirrored(TableSchema schema, boolean feed) {
     }
 
     List<Relation.Excluded> excludedColumns() {
-        return feed
+        return feed()
                 ? List.of()
                 : ExcludedColumn.of(schema).stream()
                         .map(column -> new Relation.Excluded(column.id(), column.name()))
@@ -144,6 +178,6 @@ public record Mirrored(TableSchema schema, boolean feed) {
                 schema.namespace(),
                 name(),
                 columns().stream().map(Mirrored::attribute).toList(),
-                feed || schema.hasRowId() ? List.of() : schema.keyColumnIds());
+                !isTable() || schema.hasRowId() ? List.of() : schema.keyColumnIds());
     }
 }

@@ -94,7 +94,7 @@ public final class OwnViews {
                 .map(StoredTable::origins)
                 .or(() -> namespace
                         .target(QualifiedName.of(relation), SourceAccess.NONE)
-                        .filter(_ -> scanned == null ? relation instanceof Relation.SourceView : !scanned.feed())
+                        .filter(_ -> scanned == null ? relation instanceof Relation.SourceView : scanned.isTable())
                         .map(target -> new Origins(
                                 List.of(new Origins.Origin(
                                         target.id(), new Relation.Name(relation.schema(), relation.name()))),

@@ -118,9 +118,8 @@ public final class Redefinitions {
             boolean isByOwnPolicies = read.reader().equals(Actor.SESSION)
                     && rights.grants().unrestricted().isEmpty();
             return table != null
-                    && !rights.allows(
-                            table.schema(),
-                            table.feed() ? Rights.Use.FEED : isByOwnPolicies ? Rights.Use.QUERY : Rights.Use.WHOLE);
+                    && !(rights.allows(table.schema(), table.use())
+                            && (isByOwnPolicies || table.feed() || rights.allows(table.schema(), Rights.Use.WHOLE)));
         });
     }
 

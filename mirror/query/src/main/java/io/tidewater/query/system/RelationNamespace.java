@@ -26,6 +26,7 @@ import io.tidewater.pgsql.type.Field;
 import io.tidewater.query.view.OwnObjects;
 import io.tidewater.query.view.StoredTable;
 import io.tidewater.query.view.StoredView;
+import io.tidewater.scan.ScanRequest;
 import io.tidewater.table.access.Grants;
 import io.tidewater.table.access.Rights;
 import io.tidewater.table.access.SourceAccess;
@@ -67,6 +68,7 @@ public final class RelationNamespace {
 
     private final List<TableSchema> tables;
     private final Attributes database;
+    private final Set<Integer> historyIds;
     private final Supplier<TypeRows> typeRows;
     private final MirroredViews views;
     private final OwnViews own;
@@ -380,7 +382,7 @@ public final class RelationNamespace {
         public Optional<String> tableOid(Relation.Table table) {
             return Optional.ofNullable(namespace.mirrored(table))
                     .filter(_ -> !isOwn(table))
-                    .filter(found -> !found.feed() && !rights.goesBySource(Rights.Target.of(found.schema())))
+                    .filter(found -> found.isTable() && !rights.goesBySource(Rights.Target.of(found.schema())))
                     .map(found -> found.isPartitioned()
                             ? MirroredPartition.oidOfRow(found.schema(), namespace.partitions())
                             : Long.toString(CatalogRows.Part.TABLE.oid(found.schema())))
@@ -417,6 +419,13 @@ public final class RelationNamespace {
     }
 
     public RelationNamespace(List<TableSchema> tables, Attributes database, OwnObjects created) {
+        this(tables, database, created, Set.of());
+    }
+
+    /** @param historyIds the first ids of the tables whose histories the catalogs list */
+    public RelationNamespace(
+            List<TableSchema> tables, Attributes database, OwnObjects created, Set<Integer> historyIds) {
+        this.historyIds = historyIds;
         own = new OwnViews(this, created);
         this.tables = tables;
         this.database = database;
@@ -433,11 +442,11 @@ public final class RelationNamespace {
         server = SourceServer.of(database);
         collations = CollationAttributes.of(database);
         // Tables come last, so that one whose own name ends in $changes hides the feed and not the reverse.
-        for (boolean feed : new boolean[] {true, false}) {
+        for (ScanRequest.Kind kind : List.of(ScanRequest.Kind.values()).reversed()) {
             for (TableSchema table : tables) {
-                var relation = new Mirrored(table, feed);
+                var relation = new Mirrored(table, kind);
                 var name = new QualifiedName(table.namespace(), relation.name());
-                if (!feed
+                if (relation.isTable()
                         || !(sourceNames.hasRelation(name.schema(), name.name())
                                 || views.find(name).isPresent())) {
                     mirrored.put(name, relation);
@@ -562,6 +571,10 @@ public final class RelationNamespace {
                 || SourceDomain.exists(database, name.schema(), name.name())
                 || isMirrored(name)
                 || sourceNames.hasRelation(name.schema(), name.name());
+    }
+
+    boolean hasHistory(TableSchema table) {
+        return historyIds.contains(Grants.firstId(table));
     }
 
     boolean contains(Mirrored relation) {

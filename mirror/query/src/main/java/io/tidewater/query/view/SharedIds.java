@@ -114,7 +114,8 @@ public final class SharedIds {
                             held.asSource(),
                             followedIn.apply(held.tables()),
                             followedIn.apply(held.feeds()),
-                            followed.apply(held.unrestricted())));
+                            followed.apply(held.unrestricted()),
+                            held.histories()));
                 })
                 .toList());
     }

@@ -1,5 +1,7 @@
 package io.tidewater.scan.snapshot;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
@@ -9,6 +11,7 @@ import io.tidewater.scan.Cancellation;
 import io.tidewater.scan.ReadException;
 import io.tidewater.scan.Scan;
 import io.tidewater.scan.ScanRequest;
+import io.tidewater.scan.history.Versions;
 import io.tidewater.scan.share.ScanSizes;
 import io.tidewater.scan.split.PageChoice;
 import io.tidewater.scan.split.Part;
@@ -75,6 +78,7 @@ public final class MirrorSnapshot implements Snapshot, TablesAtBatch {
     private final Set<Integer> whole;
 
     private final Supplier<Map<Integer, TableState>> foreseen = Suppliers.memoize(this::foresee);
+    private final Supplier<Versions> versions = Suppliers.memoize(this::listVersions);
 
     /** A table's feed at this position: some steps, and those of the spans that follow them. */
     private record FeedAt(Feed start, Iterable<Span> rest) {}
@@ -227,10 +231,41 @@ public final class MirrorSnapshot implements Snapshot, TablesAtBatch {
     }
 
     @Override
+    public Set<Integer> historyIds() {
+        return version.histories().ids();
+    }
+
+    public Versions versions() {
+        return versions.get();
+    }
+
+    private Versions listVersions() {
+        return new Versions(this, caches);
+    }
+
+    public TableSchema table(int id) {
+        return schemas.table(id);
+    }
+
+    @Override
     public List<Scan> scan(List<ScanRequest> requests, Cancellation cancellation) {
+        return Iterables.any(requests, request -> request.kind() == ScanRequest.Kind.HISTORY)
+                ? versions().scan(requests, cancellation)
+                : scan(requests, Map.of(), cancellation);
+    }
+
+    /** @param histories by table, the files for the requests that read its history */
+    public List<Scan> scan(List<ScanRequest> requests, Map<Integer, TableParts> histories, Cancellation cancellation) {
         List<ScanRequest> retained = new ArrayList<>(requests);
         retained.replaceAll(this::withinFeed);
-        return TenantScans.open(retained, request -> readable(request, cancellation), this, caches, cancellation);
+        return TenantScans.open(
+                retained,
+                request -> request.kind() == ScanRequest.Kind.HISTORY
+                        ? requireNonNull(histories.get(request.tableId()))
+                        : readable(request, cancellation),
+                this,
+                caches,
+                cancellation);
     }
 
     @Override
@@ -398,7 +433,7 @@ public final class MirrorSnapshot implements Snapshot, TablesAtBatch {
 
     /** The oldest files of a feed may hold a few changes whose neighbours have expired. */
     private ScanRequest withinFeed(ScanRequest request) {
-        if (!request.feed()) {
+        if (request.kind() != ScanRequest.Kind.FEED) {
             return request;
         }
         Feed feed = feed(request.tableId()).start();

@@ -53,6 +53,19 @@ public interface Snapshot {
     /** Throws if the read may not use this table, since its source is older than the session allows. */
     default void requireFresh(int tableId) {}
 
+    /** Throws if the request reaches further into the past than its table's history. */
+    default void requireReadable(ScanRequest request) {}
+
+    /** The first ids of the tables that have a history, as of the last round of apply. */
+    default Set<Integer> historyIds() {
+        return Set.of();
+    }
+
+    /** The snapshot whose histories this one is read from, if it is. Nothing that follows changes can answer for it. */
+    default Optional<Snapshot> rebuiltFrom() {
+        return Optional.empty();
+    }
+
     TableSummary summary(int tableId);
 
     /** The table as the version that this snapshot starts from has it, with its indexes. */

@@ -21,7 +21,7 @@ public record TableAt(
         long appliedBatch,
         List<Part.Pending> rewrites) {
     public Column column(int id) {
-        if (feed) {
+        if (feed && schema.column(id).isEmpty()) {
             for (Column column : ChangeColumns.ALL) {
                 if (column.id() == id) {
                     return column;

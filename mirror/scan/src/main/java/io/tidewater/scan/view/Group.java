@@ -45,7 +45,7 @@ public final class Group implements Predicate.Rows {
         return cached.layout().index();
     }
 
-    KeyRange keys() {
+    public KeyRange keys() {
         return cached.layout().keys();
     }
 

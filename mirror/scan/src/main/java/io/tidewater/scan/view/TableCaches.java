@@ -1,6 +1,8 @@
 package io.tidewater.scan.view;
 
+import com.google.common.collect.Iterables;
 import io.tidewater.scan.cache.Storage;
+import io.tidewater.scan.history.HistoryParts;
 import io.tidewater.scan.index.IndexDemand;
 import io.tidewater.scan.index.RunPages;
 import io.tidewater.scan.page.IndexedTables;
@@ -26,6 +28,7 @@ public final class TableCaches {
     private final RunPages runPages;
     private final IndexDemand indexDemand;
     private final Tails tails;
+    private final HistoryParts historyParts;
     private final IndexedTables indexedTables;
     private final SearchedColumns searchedColumns = new SearchedColumns();
     private final Map<Integer, TableCache> tables = new ConcurrentHashMap<>();
@@ -36,6 +39,7 @@ public final class TableCaches {
         runPages = new RunPages(storage);
         indexDemand = new IndexDemand(storage.environment());
         tails = new Tails(this);
+        historyParts = new HistoryParts(storage.environment(), vectors);
         indexedTables = new IndexedTables(this);
     }
 
@@ -54,6 +58,10 @@ public final class TableCaches {
 
     public IndexDemand indexDemand() {
         return indexDemand;
+    }
+
+    public HistoryParts historyParts() {
+        return historyParts;
     }
 
     public Tails tails() {
@@ -99,7 +107,7 @@ public final class TableCaches {
     public void sweep(IntPredicate exists, IntFunction<List<Part>> current) {
         tables.forEach((id, table) -> {
             if (exists.test(id)) {
-                table.sweep(current.apply(id));
+                table.sweep(Iterables.concat(current.apply(id), historyParts.inUse(id)));
             } else if (table.isInUse()) {
                 table.sweep(table.lastRead());
             } else {

@@ -3,13 +3,14 @@ package io.tidewater.table.access;
 import io.tidewater.table.schema.SourceView;
 import io.tidewater.table.schema.TableSchema;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
  * The one rule of what a user may read, for every way of reading.
  *
  * <ol>
  *   <li>The owner reads everything.
- *   <li>Anyone else needs a grant here. A user that is {@linkplain Grants#asSource as at the source} needs one only for feeds.
+ *   <li>Anyone else needs a grant here. A user that is {@linkplain Grants#asSource as at the source} needs one only for feeds and histories.
  *   <li>Such a user, and any user of a table or view with a restriction, also needs the privileges of a role at the source,
  *       and reads by that role's policies. Only {@link Grants#unrestricted} lifts that.
  *   <li>What the source has dropped is no more open than what has taken its name.
@@ -28,7 +29,9 @@ public record Rights(Grants grants, SourceAccess access, Optional<RoleRights> ro
         QUERY,
         /** What tells of all rows and columns: files, counts and sizes. */
         WHOLE,
-        FEED
+        FEED,
+        /** A query of all versions of the rows. */
+        HISTORY
     }
 
     /**
@@ -81,7 +84,13 @@ public record Rights(Grants grants, SourceAccess access, Optional<RoleRights> ro
     /** The same for all users who differ only in their grants here, since those change no plan. */
     public Rights withoutGrants() {
         return new Rights(
-                new Grants(grants.owner(), grants.asSource(), Selection.ALL, Selection.ALL, grants.unrestricted()),
+                new Grants(
+                        grants.owner(),
+                        grants.asSource(),
+                        Selection.ALL,
+                        Selection.ALL,
+                        grants.unrestricted(),
+                        Selection.ALL),
                 access,
                 role);
     }
@@ -107,6 +116,11 @@ public record Rights(Grants grants, SourceAccess access, Optional<RoleRights> ro
     public Optional<Denial> denial(Target target, Use use) {
         if (grants.owner()) {
             return Optional.empty();
+        } else if (use == Use.HISTORY) {
+            return Stream.of(target.schema(), recordedSchemaOf(target))
+                            .allMatch(schema -> grants.histories().contains(target.id(), schema))
+                    ? denial(target, Use.QUERY)
+                    : Optional.of(new Denial.NotGranted());
         } else if (!isGranted(target, target.schema(), use)) {
             return Optional.of(new Denial.NotGranted());
         } else if (!isGranted(target, recordedSchemaOf(target), use)) {

@@ -23,11 +23,11 @@ public record AwaitedNames(Attributes names) {
         return new AwaitedNames(names.with(key(schema, name), Optional.empty()));
     }
 
-    /** A feed's name counts as that of its table. */
+    /** The name of a feed or a history counts as that of its table. */
     public boolean contains(String schema, String name) {
         return !names.values().isEmpty()
                 && (names.get(key(schema, name)).isPresent()
-                        || names.get(key(schema, name.replaceFirst("\\$changes$", "")))
+                        || names.get(key(schema, name.replaceFirst("\\$(changes|history)$", "")))
                                 .isPresent());
     }
 

@@ -113,7 +113,7 @@ public record FormerColumn(Column column, Conversion conversion, Column successo
             return conversion
                     .apply(printed(value, column.type()))
                     .filter(this::isLabelIfAny)
-                    .map(this::held);
+                    .map(text -> held(text, successor.type()));
         } catch (PgException _) {
             return Optional.empty();
         }
@@ -137,8 +137,8 @@ public record FormerColumn(Column column, Conversion conversion, Column successo
         return isText(type) ? datum.asString() : Codecs.format(PgTypes.of(type), datum, ZoneOffset.UTC);
     }
 
-    private Value held(String text) {
-        ColumnType type = successor.type();
+    /** The stored form of a value's text. Throws {@link PgException} if the type has no such value. */
+    public static Value held(String text, ColumnType type) {
         if (isText(type)) {
             return new Value.OfBytes(text.getBytes(UTF_8));
         }

@@ -1,5 +1,6 @@
 package io.tidewater.table.state;
 
+import io.tidewater.table.history.HistoryEdit;
 import io.tidewater.table.vector.Mask;
 import java.util.List;
 
@@ -54,6 +55,8 @@ public sealed interface Change {
     record IndexRunRemoved(int tableId, long indexId, long runId) implements Change {}
 
     record StraysEdited(int tableId, long indexId, Strays.Edit edit) implements Change {}
+
+    record HistoryEdited(HistoryEdit edit) implements Change {}
 
     record Controlled(Control control) implements Change {}
 

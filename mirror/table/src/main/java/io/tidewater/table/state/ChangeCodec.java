@@ -2,6 +2,7 @@ package io.tidewater.table.state;
 
 import io.tidewater.table.codec.ByteInput;
 import io.tidewater.table.codec.ByteOutput;
+import io.tidewater.table.history.HistoryEdit;
 import io.tidewater.table.vector.Mask;
 import java.util.List;
 
@@ -29,7 +30,8 @@ final class ChangeCodec {
         INDEX_RUN_REMOVED,
         FEED_PAGED,
         FEED_PAGES_EXPIRED,
-        STRAYS_EDITED
+        STRAYS_EDITED,
+        HISTORY_EDITED
     }
 
     private ChangeCodec() {}
@@ -61,6 +63,7 @@ final class ChangeCodec {
                 start(out, Tag.INDEX_RUN_REMOVED, table, index, run);
             case Change.StraysEdited(int table, long index, Strays.Edit edit) ->
                 Strays.write(start(out, Tag.STRAYS_EDITED, table, index), edit);
+            case Change.HistoryEdited(HistoryEdit edit) -> edit.writeTo(start(out, Tag.HISTORY_EDITED));
             case Change.Controlled(Control control) ->
                 start(out, Tag.CONTROLLED, control.request()).writeBoolean(control.paused());
             case Change.Condemn(List<String> objects) -> start(out, Tag.CONDEMN).writeList(objects, out::writeString);
@@ -91,6 +94,7 @@ final class ChangeCodec {
             case INDEX_RUN_ADDED -> new Change.IndexRunAdded(in.readVarInt(), in.readVarLong(), IndexRun.readFrom(in));
             case INDEX_RUN_REMOVED -> new Change.IndexRunRemoved(in.readVarInt(), in.readVarLong(), in.readVarLong());
             case STRAYS_EDITED -> new Change.StraysEdited(in.readVarInt(), in.readVarLong(), Strays.readEdit(in));
+            case HISTORY_EDITED -> new Change.HistoryEdited(HistoryEdit.readFrom(in));
             case CONTROLLED -> new Change.Controlled(new Control(in.readVarLong(), in.readBoolean()));
             case CONDEMN -> new Change.Condemn(in.readList(in::readString));
             case DELETED -> new Change.Deleted(in.readVarLong());

@@ -1,10 +1,12 @@
 package io.tidewater.table.state;
 
+import com.google.common.collect.Streams;
 import io.tidewater.base.Position;
 import io.tidewater.log.Epoch;
 import io.tidewater.log.LogSlot;
 import io.tidewater.table.codec.ByteInput;
 import io.tidewater.table.codec.ByteOutput;
+import io.tidewater.table.history.Histories;
 import io.tidewater.table.metalog.Commit;
 import io.tidewater.table.schema.Attributes;
 import io.tidewater.table.schema.SchemaCodec;
@@ -16,7 +18,6 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 import org.pcollections.HashTreePMap;
 import org.pcollections.TreePMap;
 
@@ -57,6 +58,7 @@ public final class CheckpointCodec {
                 .values()
                 .forEach(table ->
                         out.writeVarLong(table.feed().past().upgradedAfter().value()));
+        state.histories().writeTo(out);
         return out.toChecksummedBytes();
     }
 
@@ -118,8 +120,10 @@ public final class CheckpointCodec {
                                 .past()
                                 .upgradedAfter(in.remaining() > 0 ? new Position(in.readVarLong()) : compacted))))
                 .toList();
+        Histories histories = in.remaining() > 0 ? Histories.readFrom(in) : Histories.NONE;
         Map<String, Integer> uses = new HashMap<>();
-        Stream.concat(
+        Streams.concat(
+                        histories.objects(),
                         tables.stream().flatMap(TableState::objects),
                         pending.stream().flatMap(Span::objects))
                 .forEach(object -> uses.merge(object, 1, Integer::sum));
@@ -135,6 +139,7 @@ public final class CheckpointCodec {
                 database,
                 index(tables, TableState::id),
                 vacated,
+                histories,
                 index(pending, span -> span.end().batch().value()),
                 condemned,
                 HashTreePMap.from(uses));

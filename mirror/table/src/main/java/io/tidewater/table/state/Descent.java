@@ -2,7 +2,6 @@ package io.tidewater.table.state;
 
 import io.tidewater.table.codec.ByteInput;
 import io.tidewater.table.codec.ByteOutput;
-import io.tidewater.table.metalog.ChangeColumns;
 import io.tidewater.table.schema.Column;
 import io.tidewater.table.schema.FormerColumn;
 import io.tidewater.table.schema.Predecessor;
@@ -24,13 +23,13 @@ public final class Descent {
     private final List<Predecessor> oldestFirst;
     private final Map<Column, Column> resolved = new ConcurrentHashMap<>();
 
-    Descent(List<Predecessor> oldestFirst) {
+    public Descent(List<Predecessor> oldestFirst) {
         this.oldestFirst = List.copyOf(oldestFirst);
     }
 
     /** The column to ask the file for. */
     public Column resolve(Column column) {
-        if (oldestFirst.isEmpty() || ChangeColumns.ALL.contains(column)) {
+        if (oldestFirst.isEmpty() || column.id() > TableSchema.ROW_ID.id()) {
             return column;
         }
         return resolved.computeIfAbsent(column, _ -> {

@@ -85,7 +85,8 @@ public record Exactness(TableSchema table, Descent descent, Segment segment, Pos
         Column resolved = descent.resolve(column);
         Column stored = file().asStored(resolved);
         var operations = (BytesVector) group.apply(ChangeColumns.OPERATION);
-        IntPredicate isDelete = row -> ChangeColumns.operation(operations, row) == Operation.DELETE;
+        IntPredicate isDelete =
+                row -> !operations.isNull(row) && ChangeColumns.operation(operations, row) == Operation.DELETE;
         var flaws = ImmutableList.<Flaw>builder();
         if (!descent.keepsKey(table)) {
             flaws.add(new Flaw(isDelete, "deletes a row by a key that the table no longer has"));

@@ -6,6 +6,8 @@ import static java.util.Objects.requireNonNull;
 import io.tidewater.base.Position;
 import io.tidewater.log.Epoch;
 import io.tidewater.log.LogSlot;
+import io.tidewater.table.history.Histories;
+import io.tidewater.table.history.HistoryFold;
 import io.tidewater.table.metalog.Commit;
 import io.tidewater.table.metalog.SchemaChange;
 import io.tidewater.table.metalog.Step;
@@ -38,6 +40,8 @@ final class Fold {
     /** Saves searching all pages for them. */
     private final Set<String> newlyPaged = new HashSet<>();
 
+    private final List<Span> appliedSpans = new ArrayList<>();
+
     private Control control;
     private Progress applied;
     private long reachedMicros;
@@ -69,6 +73,8 @@ final class Fold {
                 "The entry says %s is applied, and its changes say %s",
                 entry.applied(),
                 applied);
+        Histories histories = HistoryFold.after(before, appliedSpans, entry.changes());
+        before.histories().compareUses(histories, this::count);
         List<String> uncounted = new ArrayList<>();
         PMap<String, Integer> uses = before.uses();
         for (Map.Entry<String, Integer> added : addedUses.entrySet()) {
@@ -104,6 +110,7 @@ final class Fold {
                 database,
                 tables,
                 vacated,
+                histories,
                 pending,
                 condemned,
                 uses);
@@ -198,6 +205,7 @@ final class Fold {
                         id);
                 put(table(table).with(index.with(index.strays().after(edit))));
             }
+            case Change.HistoryEdited _ -> {}
             case Change.Controlled(Control requested) -> control = requested;
             case Change.Condemn(List<String> objects) -> count(objects.stream(), 0);
             case Change.Deleted(long version) ->
@@ -237,6 +245,7 @@ final class Fold {
     private void apply(Span span) {
         follow(span);
         remove(span);
+        appliedSpans.add(span);
         applied = span.end();
     }
 

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.tidewater.log.Epoch;
 import io.tidewater.log.LogSlot;
+import io.tidewater.table.history.Histories;
 import io.tidewater.table.schema.Attributes;
 import java.util.Collection;
 import java.util.List;
@@ -27,7 +28,7 @@ import org.pcollections.TreePMap;
  * @param tables by id, as of {@code applied}
  * @param pending by the last batch of each
  * @param condemned by the version that condemned them
- * @param uses how many times the tables and spans name each object, not counting what the feeds' pages name
+ * @param uses how many times the tables, histories and spans name each object, not counting what the feeds' pages name
  */
 public record MirrorState(
         LogSlot version,
@@ -41,6 +42,7 @@ public record MirrorState(
         Attributes database,
         TreePMap<Integer, TableState> tables,
         VacatedNames vacated,
+        Histories histories,
         TreePMap<Long, Span> pending,
         TreePMap<Long, Condemned> condemned,
         PMap<String, Integer> uses) {
@@ -56,6 +58,7 @@ public record MirrorState(
             Attributes.NONE,
             TreePMap.empty(),
             VacatedNames.NONE,
+            Histories.NONE,
             TreePMap.empty(),
             TreePMap.empty(),
             HashTreePMap.empty());

@@ -10,6 +10,7 @@ import io.tidewater.scan.Cancellation;
 import io.tidewater.scan.ReadException;
 import io.tidewater.scan.Scan;
 import io.tidewater.scan.ScanRequest;
+import io.tidewater.scan.snapshot.MirrorSnapshot;
 import io.tidewater.scan.snapshot.Snapshot;
 import io.tidewater.simulation.model.Row;
 import io.tidewater.simulation.model.Source;
@@ -41,6 +42,7 @@ public final class Analysts {
     private long answers;
     private long indexedScans;
     private long childrenFound;
+    private long historiesChecked;
 
     public Analysts(Source source, RandomGenerator random) {
         this.source = source;
@@ -115,6 +117,26 @@ public final class Analysts {
             }
             return OptionalLong.empty();
         }
+    }
+
+    /** Checks the tables' histories, which all of them must keep. False if a read fails clearly. */
+    public boolean readHistory(Mirror mirror, Database database) {
+        try {
+            if (mirror.latest(database).orElse(null) instanceof MirrorSnapshot present) {
+                new Historians(source, random).check(present);
+                historiesChecked++;
+                return true;
+            }
+        } catch (ReadException e) {
+            if (e.reason() == ReadException.Reason.DAMAGED) {
+                throw e;
+            }
+        }
+        return false;
+    }
+
+    public long historiesChecked() {
+        return historiesChecked;
     }
 
     /** The position of a read that scans nothing. */
@@ -194,7 +216,7 @@ public final class Analysts {
     }
 
     /** A filter on any column, which must neither lose a row nor bring back a replaced one. */
-    private record Condition(Filter filter, Predicate<List<Optional<Value>>> test) {
+    record Condition(Filter filter, Predicate<List<Optional<Value>>> test) {
         static Condition draw(RandomGenerator random, List<Column> columns, List<List<Optional<Value>>> rows) {
             if (rows.isEmpty() || random.nextBoolean()) {
                 return new Condition(Filter.TRUE, _ -> true);

@@ -1,45 +1,47 @@
-package io.tidewater.postgres.install;
+package io.tidewater.base;
 
 import com.google.common.base.Splitter;
-import io.tidewater.base.Setting;
-import io.tidewater.base.Settings;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 
 /** Turns lists such as {@code orders,sales.*} into regular expressions over dotted names. */
-final class Patterns {
-    private Patterns() {}
+public final class NamePatterns {
+    private NamePatterns() {}
 
     /** For {@code schema.table}. A pattern without a schema matches in every schema. */
-    static String tables(String list) {
+    public static String tables(String list) {
         return expression(list, 2);
     }
 
+    public static boolean matchTable(String list, String schema, String name) {
+        return covers(Settings.SOURCE_TABLES, list, schema + "." + name);
+    }
+
     /** For {@code schema.table.column}. A pattern may leave out the schema, or the table too. */
-    static String columns(String list) {
+    public static String columns(String list) {
         return expression(list, 3);
     }
 
     /** For the column's name alone, as one such pattern gives it. Empty if that would be any name. */
-    static Optional<String> columnName(String item) {
+    public static Optional<String> columnName(String item) {
         return Optional.of(item.substring(item.lastIndexOf('.') + 1))
                 .filter(name -> !name.matches("\\**"))
                 .map(name -> expression(name, 1));
     }
 
     /** Whether the last part of a pattern has no star. */
-    static boolean isExact(String item) {
+    public static boolean isExact(String item) {
         return item.lastIndexOf('*') <= item.lastIndexOf('.');
     }
 
-    static List<String> items(String list) {
+    public static List<String> items(String list) {
         return Splitter.on(',').trimResults().omitEmptyStrings().splitToList(list);
     }
 
     /** Whether a list of a setting matches a full name, or all that a pattern does. Only a star matches a star. */
-    static boolean covers(Setting<String> setting, String list, String item) {
+    public static boolean covers(Setting<String> setting, String list, String item) {
         int parts = Set.of(Settings.SOURCE_EXCLUDE_COLUMNS, Settings.SOURCE_ALLOW_COLUMNS)
                         .contains(setting)
                 ? 3

@@ -1,0 +1,277 @@
+package io.tidewater.cluster.access;
+
+import static io.tidewater.cluster.TestCluster.rows;
+import static io.tidewater.cluster.TestCluster.update;
+import static io.tidewater.cluster.access.Outcomes.outcome;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidewater.base.ClusterStatus.NodeStatus;
+import io.tidewater.base.Environment;
+import io.tidewater.cluster.TestCluster;
+import io.tidewater.testkit.TestPostgres;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.UUID;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The tables in {@code history.tables} show what PostgreSQL showed, long after the logs have let it go. */
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
+class TableHistoryIT {
+    private static final long SEED = Long.getLong("history.seed", 1);
+    private static final int COMMITS = Integer.getInteger("history.commits", 120);
+    private static final List<String> QUERIES = List.of(
+            "SELECT * FROM orders ORDER BY id",
+            "SELECT * FROM events ORDER BY id, day",
+            "SELECT * FROM notes ORDER BY 1, 2",
+            "SELECT o.id, count(*), sum(e.day) FROM orders o JOIN events e ON e.order_id = o.id WHERE o.id < 9 GROUP BY 1 ORDER BY 1",
+            "SELECT id FROM orders ORDER BY id DESC LIMIT 3");
+
+    /** What the source answered after one commit. */
+    private record Moment(String position, String time, List<String> answers) {}
+
+    @TempDir
+    static Path dir;
+
+    private static TestPostgres postgres;
+    private static TestCluster cluster;
+    private static Connection source;
+
+    @BeforeAll
+    static void up() throws SQLException {
+        postgres = TestPostgres.start(18);
+        source = postgres.connect("postgres");
+        update(source, """
+                CREATE TABLE orders (id int PRIMARY KEY, amount int, note text);
+                INSERT INTO orders SELECT i, i, 'first' FROM generate_series(1, 20) i;
+                CREATE TABLE events (id uuid, day int, order_id int, PRIMARY KEY (id, day)) PARTITION BY RANGE (day);
+                CREATE TABLE events_0 PARTITION OF events FOR VALUES FROM (0) TO (1);
+                CREATE TABLE notes (n int, body text);
+                CREATE TABLE plain (id int PRIMARY KEY);
+                CREATE TABLE kept_people (id int PRIMARY KEY, tenant int, name text, salary int);
+                CREATE TABLE kept_stock (id int PRIMARY KEY, n int, old text, code text);
+                CREATE VIEW names AS SELECT name FROM kept_people;
+                CREATE ROLE ann LOGIN;
+                GRANT SELECT (id, tenant, name) ON kept_people TO ann;
+                GRANT SELECT ON names TO ann""");
+        cluster = TestCluster.ofPostgres(
+                dir, postgres.url("postgres"), "history.tables=orders,events,notes,kept_*", "tables.retention=3s");
+        cluster.awaitPostgres();
+    }
+
+    @AfterAll
+    static void down() throws IOException, SQLException {
+        try (TestPostgres _ = postgres;
+                TestCluster _ = cluster) {
+            source.close();
+        }
+    }
+
+    private static String positionAfter(String write) throws SQLException {
+        update(source, write);
+        return rows(source, "SELECT pg_current_wal_insert_lsn() - '0/0'").getFirst();
+    }
+
+    private static String asOf(Connection mirror, String place, String query) throws SQLException {
+        update(mirror, "SET tidewater.as_of = '" + place + "'");
+        return outcome(mirror, query);
+    }
+
+    /** Returns once only the histories reach anything that has been written so far. */
+    private static void outliveLogs() throws SQLException {
+        String position = positionAfter("INSERT INTO plain SELECT count(*) FROM plain");
+        update(source, "INSERT INTO plain SELECT count(*) FROM plain");
+        cluster.awaitPostgres();
+        try (Connection live = cluster.mirror("live")) {
+            Instant deadline = Instant.now().plusSeconds(120);
+            while (!asOf(live, position, "TABLE plain").equals("72000")) {
+                assertThat(Instant.now()).isBefore(deadline);
+                Environment.SYSTEM.sleep(Duration.ofMillis(200));
+            }
+        }
+    }
+
+    @Test
+    @Order(1)
+    void everyCommitIsShownThroughTruncationsChangesOfSchemaAndAKill() throws SQLException {
+        var random = new SplittableRandom(SEED);
+        List<Moment> moments = new ArrayList<>();
+        for (int commit = 1; commit <= COMMITS; commit++) {
+            String position = positionAfter(draw(random, commit));
+            moments.add(new Moment(
+                    position,
+                    rows(source, "SELECT clock_timestamp()::text").getFirst(),
+                    QUERIES.stream().map(query -> outcome(source, query)).toList()));
+            Environment.SYSTEM.sleep(Duration.ofMillis(random.nextInt(60)));
+            if (commit == COMMITS / 2) {
+                NodeStatus apply = cluster.reports().stream()
+                        .filter(node -> node.name().startsWith("apply"))
+                        .findFirst()
+                        .orElseThrow();
+                ProcessHandle.of(apply.pid()).ifPresent(process -> {
+                    process.destroyForcibly();
+                    process.onExit().join();
+                });
+                cluster.run("start " + apply.name()).succeeded();
+            }
+        }
+        outliveLogs();
+
+        int refused = 0;
+        try (Connection live = cluster.mirror("live")) {
+            for (Moment moment : moments) {
+                for (int i = 0; i < QUERIES.size(); i++) {
+                    boolean byTime = random.nextBoolean();
+                    String answer = asOf(live, byTime ? moment.time : moment.position, QUERIES.get(i));
+                    // A change of schema has no time, and a table is held while the rows of a partition are looked up.
+                    if (answer.equals("72000") || (byTime && answer.equals("55000"))) {
+                        refused++;
+                    } else {
+                        assertThat(answer)
+                                .as("%s at %s", QUERIES.get(i), moment)
+                                .isEqualTo(moment.answers.get(i));
+                    }
+                }
+                assertThat(asOf(live, "", """
+                                SELECT id FROM "orders$history" WHERE _from_position <= %s AND (_to_position > %1$s OR _to_position IS NULL)
+                                ORDER BY id DESC LIMIT 3""".formatted(moment.position))).isEqualTo(moment.answers.getLast());
+            }
+            assertThat(rows(live, "SELECT DISTINCT _ended_by FROM \"orders$history\" ORDER BY 1"))
+                    .containsExactly("delete", "truncate", "update", "null");
+        }
+        assertThat(refused).isLessThan(COMMITS * QUERIES.size() / 5);
+    }
+
+    private static String draw(SplittableRandom random, int commit) {
+        int id = random.nextInt(1, 30);
+        int day = commit / 40;
+        return switch (commit % 40) {
+            case 0 ->
+                "CREATE TABLE events_%d PARTITION OF events FOR VALUES FROM (%1$d) TO (%d)".formatted(day, day + 1);
+            case 10 -> "ALTER TABLE orders ADD c%d int DEFAULT %1$d".formatted(commit);
+            case 15 -> "ALTER TABLE orders RENAME c%d TO d%1$d".formatted(commit - 5);
+            case 20 -> day == 0 ? "ALTER TABLE orders ALTER amount TYPE bigint" : "DROP TABLE events_" + (day - 1);
+            case 30 -> "TRUNCATE orders, notes; INSERT INTO orders (id) SELECT generate_series(1, %d)".formatted(id);
+            default ->
+                String.join(
+                        "; ",
+                        Stream.generate(() -> change(random, day))
+                                .limit(random.nextInt(1, 5))
+                                .toList());
+        };
+    }
+
+    private static String change(SplittableRandom random, int day) {
+        int id = random.nextInt(1, 30);
+        return switch (random.nextInt(9)) {
+            case 0, 1 ->
+                "INSERT INTO orders (id, amount) VALUES (%d, 0) ON CONFLICT (id) DO UPDATE SET note = '%d'"
+                        .formatted(id, random.nextInt());
+            case 2 -> "UPDATE orders SET amount = coalesce(amount, 0) + 1 WHERE id %% %d = 0".formatted(id);
+            case 3 -> "DELETE FROM orders WHERE id = " + id;
+            case 4 -> "UPDATE orders SET id = (SELECT max(id) + 1 FROM orders) WHERE id = " + id;
+            case 5 ->
+                "INSERT INTO events VALUES ('%s', %d, %d)"
+                        .formatted(new UUID(random.nextLong(), random.nextLong()), day, id % 10);
+            case 6 -> "UPDATE events SET order_id = order_id + 1 WHERE order_id = " + id % 10;
+            case 7 -> "INSERT INTO notes VALUES (%d, 'a'), (%1$d, 'a')".formatted(id % 5);
+            default -> "UPDATE notes SET body = body || 'b' WHERE n = " + id % 5;
+        };
+    }
+
+    @Test
+    void itTakesAGrantObeysThePresentRulesAndCanBeErased() throws SQLException {
+        String before =
+                positionAfter("INSERT INTO kept_people VALUES (1, 1, 'a', 10), (2, 2, 'b', 20), (3, 1, 'c', 30)");
+        update(source, "UPDATE kept_people SET name = name || '2'; DELETE FROM kept_people WHERE id = 3");
+        update(
+                source,
+                "ALTER TABLE kept_people ENABLE ROW LEVEL SECURITY; CREATE POLICY own ON kept_people USING (tenant = 1)");
+        outliveLogs();
+        String versions = "SELECT name, _ended_by FROM \"kept_people$history\" ORDER BY 1";
+        var user = new MirrorUser(cluster, "ann", "--as-source");
+        try (Connection ann = user.connect("live");
+                Connection owner = cluster.mirror("live")) {
+            assertThat(asOf(ann, "", versions)).isEqualTo("42501");
+            assertThat(asOf(ann, before, "SELECT name FROM kept_people")).isEqualTo("42501");
+            assertThat(asOf(ann, before, "TABLE names")).isEqualTo("42501");
+
+            cluster.run("user grant ann", "kept_people$history").succeeded();
+            assertThat(asOf(ann, "", versions)).isEqualTo("[a|update, a2|null, c|delete]");
+            assertThat(asOf(ann, "", "SELECT salary FROM \"kept_people$history\""))
+                    .isEqualTo("42501");
+            assertThat(asOf(ann, "", "SELECT name FROM \"kept_people$history\" WHERE to_jsonb(id) @@ '$ > 1'"))
+                    .isEqualTo("[c]");
+            assertThat(asOf(ann, before, "SELECT name FROM kept_people ORDER BY 1"))
+                    .isEqualTo("[a, c]");
+            assertThat(asOf(ann, before, "SELECT name FROM kept_people WHERE to_jsonb(id) @@ '$ > 1'"))
+                    .isEqualTo("[c]");
+            assertThat(asOf(ann, before, "SELECT salary FROM kept_people")).isEqualTo("42501");
+            assertThat(user.loadFromCatalog("kept_people$history")).isEqualTo(403);
+            assertThat(asOf(owner, before, "SELECT name FROM names ORDER BY 1")).isEqualTo("[a, b, c]");
+
+            cluster.run("history erase kept_people 3 2").succeeded();
+            cluster.awaitPostgres();
+            assertThat(asOf(owner, before, "SELECT name FROM names ORDER BY 1")).isEqualTo("[a]");
+            assertThat(asOf(owner, "", versions)).isEqualTo("[a|update, a2|null, b2|null]");
+
+            cluster.run("user revoke ann", "kept_people$history").succeeded();
+            assertThat(asOf(owner, "", "TABLE \"plain$history\"")).isEqualTo("55000");
+            assertThat(asOf(
+                            owner,
+                            "",
+                            "SELECT relname FROM pg_class WHERE relname IN ('plain$history', 'orders$history')"))
+                    .isEqualTo("[orders$history]");
+        }
+    }
+
+    @Test
+    void aNewCopyLeavesAGapAndKeepsWhatCameBefore() throws SQLException {
+        String first = positionAfter("INSERT INTO kept_stock VALUES (1, 1, 'was', '7'), (2, 2, 'was', 'x')");
+        String second = positionAfter("UPDATE kept_stock SET n = n + 10, code = '8'");
+        update(source, "ALTER TABLE kept_stock DROP old");
+        update(source, "ALTER TABLE kept_stock ALTER code TYPE int USING code::int");
+        cluster.awaitPostgres();
+        update(source, "ALTER TABLE kept_stock DROP CONSTRAINT kept_stock_pkey, ADD PRIMARY KEY (code, id)");
+        cluster.awaitPostgres();
+        String third = positionAfter("UPDATE kept_stock SET n = n + 10");
+        cluster.awaitPostgres();
+        update(source, "ALTER TABLE kept_stock SET UNLOGGED");
+        String unlogged = positionAfter("UPDATE kept_stock SET n = -1");
+        update(source, "ALTER TABLE kept_stock SET LOGGED");
+        cluster.awaitPostgres();
+        outliveLogs();
+        String last = positionAfter("DELETE FROM kept_stock WHERE id = 1");
+        outliveLogs();
+
+        try (Connection live = cluster.mirror("live")) {
+            String query = "SELECT id, n FROM kept_stock ORDER BY 1";
+            assertThat(asOf(live, "1", query)).isEqualTo("72000");
+            assertThat(asOf(live, first, query)).isEqualTo("[1|1, 2|2]");
+            assertThat(asOf(live, first, "SELECT old FROM kept_stock")).isEqualTo("72000");
+            assertThat(asOf(live, first, "SELECT code FROM kept_stock")).isEqualTo("22000");
+            assertThat(asOf(live, second, "SELECT code FROM kept_stock")).isEqualTo("[8, 8]");
+            assertThat(asOf(live, third, query)).isEqualTo("[1|21, 2|22]");
+            assertThat(asOf(live, unlogged, query)).isEqualTo("72000");
+            assertThat(asOf(live, last, query)).isEqualTo("[2|-1]");
+            assertThat(asOf(
+                            live,
+                            "",
+                            "SELECT n, _ended_by FROM \"kept_stock$history\" WHERE id = 1  ORDER BY _from_position"))
+                    .isEqualTo("[1|update, 11|gap, 11|gap, 11|update, 21|gap, -1|delete]");
+        }
+    }
+}
