@@ -18,7 +18,6 @@ import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import javax.net.ssl.TrustManager;
@@ -58,19 +57,20 @@ final class Endpoints implements AutoCloseable {
     private final Outage outage = new Outage();
     private volatile @Nullable RuntimeException unanswered;
 
+    /** The ways to ask one address. */
+    record Clients(S3Client sdk, AbsentKeys absentKeys, RangeReads ranges) {}
+
     private static final class Endpoint {
         final String address;
-        final AbsentKeys absentKeys;
-        final Supplier<S3Client> client;
+        final Supplier<Clients> clients;
         final AtomicInteger inFlight = new AtomicInteger();
         volatile long lastProgress = System.nanoTime();
         volatile long shunnedUntil = System.nanoTime();
         volatile boolean suspect;
 
-        Endpoint(String address, SdkHttpClient http, Function<SdkHttpClient, S3Client> client) {
+        Endpoint(String address, Supplier<Clients> clients) {
             this.address = address;
-            absentKeys = new AbsentKeys(http);
-            this.client = Suppliers.memoize(() -> client.apply(absentKeys));
+            this.clients = Suppliers.memoize(clients::get);
         }
 
         /** One request at a time finds out whether a suspect has come back. */
@@ -95,10 +95,9 @@ final class Endpoints implements AutoCloseable {
                 stall,
                 stall.multipliedBy(STALLS_PER_CALL)));
         all = location.endpoints().isEmpty()
-                ? List.of(new Endpoint("", http, via -> client(via, location, null, credentials)))
+                ? List.of(new Endpoint("", () -> clients(http, location, null, credentials)))
                 : location.endpoints().stream()
-                        .map(uri ->
-                                new Endpoint(uri.getAuthority(), http, via -> client(via, location, uri, credentials)))
+                        .map(uri -> new Endpoint(uri.getAuthority(), () -> clients(http, location, uri, credentials)))
                         .toList();
     }
 
@@ -117,7 +116,7 @@ final class Endpoints implements AutoCloseable {
      *
      * @param reads the object whose bytes it reads, if it is best sent to one of their holders
      */
-    <T> T call(@Nullable String reads, BiFunction<S3Client, AbsentKeys, T> request) {
+    <T> T call(@Nullable String reads, Function<Clients, T> request) {
         if (!outage.admits(System.nanoTime())) {
             throw Objects.requireNonNull(unanswered);
         }
@@ -127,7 +126,7 @@ final class Endpoints implements AutoCloseable {
         }
         boolean failed = false;
         try {
-            T answer = request.apply(endpoint.client.get(), endpoint.absentKeys);
+            T answer = request.apply(endpoint.clients.get());
             outage.answered();
             return answer;
         } catch (S3Exception e) {
@@ -179,10 +178,12 @@ final class Endpoints implements AutoCloseable {
                 .min(Comparator.comparingInt(endpoint -> endpoint.inFlight.get()));
     }
 
-    private static S3Client client(
+    private static Clients clients(
             SdkHttpClient http, S3Location location, @Nullable URI endpoint, AwsCredentialsProvider credentials) {
-        return S3Client.builder()
-                .httpClient(http)
+        var ranges = new RangeReads(http, location, credentials);
+        var absentKeys = new AbsentKeys(ranges);
+        S3Client sdk = S3Client.builder()
+                .httpClient(absentKeys)
                 .region(Region.of(location.region()))
                 .credentialsProvider(credentials)
                 .endpointOverride(endpoint)
@@ -194,5 +195,6 @@ final class Endpoints implements AutoCloseable {
                 // A hidden retry would turn a lost reply into a 412 against our own object.
                 .overrideConfiguration(overrides -> overrides.retryStrategy(AwsRetryStrategy.doNotRetry()))
                 .build();
+        return new Clients(sdk, absentKeys, ranges);
     }
 }

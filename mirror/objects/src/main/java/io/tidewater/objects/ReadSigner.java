@@ -53,18 +53,22 @@ public final class ReadSigner {
             }
         });
         try {
-            SdkHttpRequest signed = AwsV4HttpSigner.create()
-                    .sign(request -> request.identity(credentials.resolveCredentials())
-                            .request(get.build())
-                            .putProperty(AwsV4HttpSigner.SERVICE_SIGNING_NAME, "s3")
-                            .putProperty(AwsV4HttpSigner.REGION_NAME, location.region())
-                            .putProperty(AwsV4HttpSigner.DOUBLE_URL_ENCODE, false)
-                            .putProperty(AwsV4HttpSigner.NORMALIZE_PATH, false))
-                    .request();
-            return new SignedRead(uri, signed.headers());
+            return new SignedRead(
+                    uri, signed(get.build(), location, credentials).headers());
         } catch (SdkException e) {
             throw new StoreException(
                     "There are no credentials for %s: %s".formatted(location.url(""), e.getMessage()), e, false);
         }
+    }
+
+    static SdkHttpRequest signed(SdkHttpRequest get, S3Location location, AwsCredentialsProvider credentials) {
+        return AwsV4HttpSigner.create()
+                .sign(request -> request.identity(credentials.resolveCredentials())
+                        .request(get)
+                        .putProperty(AwsV4HttpSigner.SERVICE_SIGNING_NAME, "s3")
+                        .putProperty(AwsV4HttpSigner.REGION_NAME, location.region())
+                        .putProperty(AwsV4HttpSigner.DOUBLE_URL_ENCODE, false)
+                        .putProperty(AwsV4HttpSigner.NORMALIZE_PATH, false))
+                .request();
     }
 }

@@ -6,6 +6,7 @@ import com.google.common.base.Throwables;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.collect.Comparators;
 import com.google.common.io.ByteStreams;
+import com.google.common.primitives.Ints;
 import io.tidewater.base.ClusterConfig;
 import io.tidewater.base.ClusterTls;
 import io.tidewater.base.Gauges;
@@ -15,6 +16,7 @@ import io.tidewater.base.Secret;
 import io.tidewater.base.Settings;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.net.HttpURLConnection;
 import java.time.Duration;
@@ -26,7 +28,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
-import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import javax.net.ssl.TrustManager;
@@ -39,6 +40,7 @@ import software.amazon.awssdk.core.ResponseInputStream;
 import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.http.HttpStatusCode;
+import software.amazon.awssdk.http.SdkHttpResponse;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.GetObjectResponse;
 import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
@@ -137,13 +139,13 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
 
     @Override
     public Optional<byte[]> get(String key) {
-        return call("GET " + key, null, (client, absentKeys) -> {
+        return call("GET " + key, null, clients -> {
             try {
-                return absentKeys
+                return clients.absentKeys()
                         .askAgain(key)
                         .map(AbsentKeys.Answer::object)
                         .orElseGet(() -> ScopedValue.where(AbsentKeys.WANTED, key)
-                                .call(() -> fetch(client, key, null, byte[]::new)));
+                                .call(() -> fetch(clients.sdk(), key, null, byte[]::new)));
             } catch (IOException e) {
                 throw new UncheckedIOException(e);
             }
@@ -159,12 +161,20 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
     public Optional<byte[]> get(String key, long offset, int length, IntFunction<byte[]> arrays) {
         String range = "bytes=" + offset + "-" + (offset + length - 1);
         var sent = new AtomicInteger();
-        Optional<byte[]> bytes = call("GET " + key, key, (client, _) -> {
+        IntFunction<byte[]> noting = size -> {
+            sent.set(size);
+            return arrays.apply(size);
+        };
+        Optional<byte[]> bytes = call("GET " + key, key, clients -> {
             try {
-                return fetch(client, key, range, size -> {
-                    sent.set(size);
-                    return arrays.apply(size);
-                });
+                return clients.ranges()
+                        .get(
+                                key,
+                                range,
+                                (head, body) -> receive(key, head, body, noting),
+                                () -> fetch(clients.sdk(), key, range, noting));
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
             } catch (S3Exception e) {
                 if (e.statusCode() != HTTP_RANGE_NOT_SATISFIABLE) {
                     throw e;
@@ -276,18 +286,8 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
     private Optional<byte[]> fetch(S3Client client, String key, @Nullable String range, IntFunction<byte[]> arrays) {
         try (ResponseInputStream<GetObjectResponse> body = client.getObject(request ->
                 request.bucket(location.bucket()).key(location.prefix() + key).range(range))) {
-            if (AbsentKeys.isAbsent(body.response().sdkHttpResponse())) {
-                return Optional.empty();
-            }
-            body.response()
-                    .sdkHttpResponse()
-                    .firstMatchingHeader(HOLDERS)
-                    .ifPresent(addresses -> endpoints.noteHolders(key, addresses));
-            int size = Math.toIntExact(body.response().contentLength());
-            byte[] bytes = arrays.apply(size);
-            ByteStreams.readFully(body, bytes, 0, size);
-            bytesFetched.add(size);
-            return Optional.of(bytes);
+            SdkHttpResponse head = body.response().sdkHttpResponse();
+            return AbsentKeys.isAbsent(head) ? Optional.empty() : receive(key, head, body, arrays);
         } catch (NoSuchKeyException _) {
             return Optional.empty();
         } catch (IOException e) {
@@ -295,11 +295,23 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
         }
     }
 
-    private <T> T call(String what, Function<S3Client, T> request) {
-        return call(what, null, (client, _) -> request.apply(client));
+    private Optional<byte[]> receive(String key, SdkHttpResponse head, InputStream body, IntFunction<byte[]> arrays)
+            throws IOException {
+        head.firstMatchingHeader(HOLDERS).ifPresent(addresses -> endpoints.noteHolders(key, addresses));
+        int size = head.firstMatchingHeader("Content-Length")
+                .map(Ints::tryParse)
+                .orElseThrow(() -> new IOException("The reply does not say how long it is"));
+        byte[] bytes = arrays.apply(size);
+        ByteStreams.readFully(body, bytes, 0, size);
+        bytesFetched.add(size);
+        return Optional.of(bytes);
     }
 
-    private <T> T call(String what, @Nullable String reads, BiFunction<S3Client, AbsentKeys, T> request) {
+    private <T> T call(String what, Function<S3Client, T> request) {
+        return call(what, null, clients -> request.apply(clients.sdk()));
+    }
+
+    private <T> T call(String what, @Nullable String reads, Function<Endpoints.Clients, T> request) {
         requests.increment();
         try {
             T answer = endpoints.call(reads, request);

@@ -145,6 +145,31 @@ class S3RepliesTest {
         assertThat(store.get("a")).isEmpty();
     }
 
+    @Test
+    void laterRangesThanTheFirstGetTheSameAnswersAndErrorsWithOneRequestEach() {
+        script.addAll(List.of(
+                new Reply(206, "ab"),
+                new Reply(206, "cd"),
+                Reply.error(404, "NoSuchKey"),
+                Reply.error(503, "SlowDown"),
+                Reply.error(404, "NoSuchBucket"),
+                Reply.error(416, "InvalidRange"),
+                new Reply(206, "e"),
+                new Reply(206, "f", 2),
+                new Reply(206, "gh")));
+
+        assertThat(store.get("a", 0, 2)).contains("ab".getBytes(UTF_8));
+        assertThat(store.get("b/c d+\u00e9", 2, 2)).contains("cd".getBytes(UTF_8));
+        assertThat(store.get("a", 0, 2)).isEmpty();
+        assertThatThrownBy(() -> store.get("a", 0, 2)).isInstanceOf(StoreException.Throttled.class);
+        assertThatThrownBy(() -> store.get("a", 0, 2)).hasMessageContaining("NoSuchBucket");
+        assertThatThrownBy(() -> store.get("a", 0, 2)).isInstanceOf(StoreException.PastTheEnd.class);
+        assertThatThrownBy(() -> store.get("a", 0, 2)).isInstanceOf(StoreException.PastTheEnd.class);
+        assertThatThrownBy(() -> store.get("a", 0, 2)).isExactlyInstanceOf(StoreException.class);
+        assertThat(store.get("a", 0, 2)).contains("gh".getBytes(UTF_8));
+        assertThat(requests).hasSize(9).startsWith("/bucket/a null", "/bucket/b/c%20d%2B%C3%A9 null");
+    }
+
     /** S3 warns that a 200 may carry a body that is no listing. */
     @ParameterizedTest
     @ValueSource(
