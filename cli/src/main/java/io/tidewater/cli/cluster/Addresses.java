@@ -28,6 +28,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Properties;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** How the owner's clients reach a cluster. */
 public record Addresses(ClusterConfig config) {
@@ -36,7 +37,7 @@ public record Addresses(ClusterConfig config) {
         String outsideSource = config.get(Settings.SOURCE_URL);
         Map<String, String> variables = new LinkedHashMap<>();
         variables.put("TIDEWATER_SOURCE_URL", outsideSource.isEmpty() ? builtInSourceUrl() : outsideSource);
-        config.furtherSources()
+        Stream.concat(config.shards().stream(), config.furtherSources().stream())
                 .forEach(name -> variables.put(
                         "TIDEWATER_SOURCE_%s_URL".formatted(Ascii.toUpperCase(name)),
                         config.forSource(name).get(Settings.SOURCE_URL)));

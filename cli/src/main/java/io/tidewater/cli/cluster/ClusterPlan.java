@@ -13,14 +13,20 @@ import io.tidewater.store.StoreAdmin;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 
 /** What the operator asked of a local cluster. Whatever it leaves out keeps its default, or its present value. */
-public record ClusterPlan(Map<Role, Integer> nodeCounts, Optional<Integer> basePort, Map<String, String> settings) {
+public record ClusterPlan(
+        Map<Role, Integer> nodeCounts,
+        Optional<Integer> basePort,
+        Map<String, String> settings,
+        Map<String, String> shards) {
     private static final int MAX_NODES = Ports.RANGE / NodeSpec.PORTS;
 
     private static final int DEFAULT_NODES = 10;
@@ -37,16 +43,52 @@ public record ClusterPlan(Map<Role, Integer> nodeCounts, Optional<Integer> baseP
         }
     }
 
+    public ClusterPlan(Map<Role, Integer> nodeCounts, Optional<Integer> basePort, Map<String, String> settings) {
+        this(nodeCounts, basePort, settings, Map.of());
+    }
+
     /** Fills in what the operator left out. */
     public ClusterPlan withDefaults(Map<Role, Integer> defaultCounts, Map<String, String> defaultSettings) {
         Map<Role, Integer> counts = new HashMap<>(defaultCounts);
         counts.putAll(nodeCounts);
         Map<String, String> all = new HashMap<>(defaultSettings);
         all.putAll(settings);
-        return new ClusterPlan(counts, basePort, all);
+        return new ClusterPlan(counts, basePort, all, shards);
+    }
+
+    /** With its shards, each a name and a URL, as settings for a cluster that has these so far. The first ever named is the first source. */
+    private ClusterPlan after(List<String> present) {
+        if (settings.containsKey(Settings.SOURCE_URL.name())) {
+            throw new UserError(
+                    "Shards take the place of the source without a name. Give that --source a name, or leave it out.");
+        }
+        Set<String> names = new LinkedHashSet<>(present);
+        names.addAll(shards.keySet());
+        String first = names.iterator().next();
+        Map<String, String> all = new HashMap<>(settings);
+        shards.forEach((name, url) -> {
+            if (url.isEmpty() && (name.equals(first) || !present.contains(name))) {
+                throw new UserError(
+                        name.equals(first) && !present.isEmpty()
+                                ? "The shard %s cannot be removed, since the first one decides logins and the catalog."
+                                        .formatted(name)
+                                : "The cluster has no shard %s.".formatted(name));
+            } else if (url.isEmpty()) {
+                names.remove(name);
+            }
+            if (settings.containsKey(FurtherSourceSettings.key(name))) {
+                throw new UserError("Two sources or shards have the name %s.".formatted(name));
+            }
+            all.put(name.equals(first) ? Settings.SOURCE_URL.name() : FurtherSourceSettings.key(name), url);
+        });
+        all.put(Settings.SOURCE_SHARDS.name(), String.join(",", names));
+        return new ClusterPlan(nodeCounts, basePort, all);
     }
 
     ClusterConfig create(Path dir) {
+        if (!shards.isEmpty()) {
+            return after(List.of()).create(dir);
+        }
         boolean outsideSource = settings.containsKey(Settings.SOURCE_URL.name());
         boolean outsideStore = settings.containsKey(Settings.STORE_URL.name());
         int mostNodes = Math.min(
@@ -72,6 +114,19 @@ public record ClusterPlan(Map<Role, Integer> nodeCounts, Optional<Integer> baseP
 
     /** Apply and query nodes hold nothing of their own, so they may be added freely. */
     ClusterConfig amend(ClusterConfig config, Path dir) {
+        if (!shards.isEmpty()) {
+            if (config.shards().isEmpty()) {
+                throw new UserError("The cluster in %s was made without shards, and cannot gain any. Use another --dir."
+                        .formatted(dir));
+            }
+            shards.keySet().stream()
+                    .filter(name -> config.furtherSources().contains(name)
+                            && !config.shards().contains(name))
+                    .forEach(name -> {
+                        throw new UserError("Two sources or shards have the name %s.".formatted(name));
+                    });
+            return after(config.shards()).amend(config, dir);
+        }
         int base = config.nodes().stream()
                 .mapToInt(NodeSpec::port)
                 .min()

@@ -55,7 +55,8 @@ public final class NamedSources {
                 try (SourceConnection link =
                         Primaries.sole(config.forSource(name)).connect()) {
                     TextRules.of(link).requireLike(TextRules.of(first), name);
-                    requireFreeNames(new SourceScope(1, name), schemas(link), schemas(first));
+                    requireFreeNames(
+                            new SourceScope(1, name, config.shards().contains(name)), schemas(link), schemas(first));
                 }
                 PostgresMirror.check(config.forSource(name));
             }

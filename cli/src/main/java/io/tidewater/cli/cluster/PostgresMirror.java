@@ -168,9 +168,9 @@ public final class PostgresMirror {
     /** Returns false if there was nothing to remove. */
     public static boolean uninstall(LocalCluster cluster) {
         if (!cluster.config().furtherSources().isEmpty()) {
-            throw new UserError(
-                    "The cluster has further sources. Remove each first, as with `tidewater up --source %s=`."
-                            .formatted(cluster.config().furtherSources().getFirst()));
+            throw new UserError("The cluster has further sources. Remove each first, as with `tidewater %s`."
+                    .formatted(removal(
+                            cluster.config(), cluster.config().furtherSources().getFirst())));
         }
         try (SourceConnection link = Primaries.sole(cluster.config()).connect()) {
             Dependents.requireNone(link);
@@ -289,7 +289,7 @@ public final class PostgresMirror {
                 .flatMap(source -> stateOf(source).stream()
                         .map(line -> config.furtherSources().isEmpty()
                                 ? line
-                                : SourceStatus.prefix(source.sourceName()) + line))
+                                : SourceStatus.prefix(source.shownSourceName()) + line))
                 .toList();
     }
 
@@ -306,11 +306,17 @@ public final class PostgresMirror {
 
     public static String slotWarning(ClusterConfig config) {
         return NamedSources.withFirst(config).stream()
-                .map(PostgresMirror::slotWarningOf)
+                .map(source -> slotWarningOf(source, removal(config, source.sourceName())))
                 .collect(Collectors.joining(System.lineSeparator()));
     }
 
-    private static String slotWarningOf(ClusterConfig config) {
+    private static String removal(ClusterConfig config, String source) {
+        return source.isEmpty()
+                ? "postgres uninstall"
+                : "up --%s %s=".formatted(config.shards().contains(source) ? "shard" : "source", source);
+    }
+
+    private static String slotWarningOf(ClusterConfig config, String removal) {
         SourceDatabase database = SourceDatabase.of(config);
         if (ask(config, link -> SlotState.find(link).isEmpty()).orElse(false)) {
             return "%s holds no log for this mirror.".formatted(database);
@@ -327,9 +333,7 @@ public final class PostgresMirror {
                                         .formatted(
                                                 bound.map(LogBound::whenReached).orElse("at source.max_backlog"))
                                 : "Nothing bounds that log, because source.guard is off.",
-                        config.sourceName().isEmpty()
-                                ? "postgres uninstall"
-                                : "up --source " + config.sourceName() + "=");
+                        removal);
     }
 
     /** Empty if the database does not answer, which capture reports. */

@@ -127,7 +127,7 @@ public final class Verifier {
                 if (config.furtherSources().isEmpty()) {
                     throw e;
                 }
-                uncompared.add(SourceStatus.prefix(source.sourceName()) + e.getMessage());
+                uncompared.add(SourceStatus.prefix(source.shownSourceName()) + e.getMessage());
             }
         }
         if (positions.isEmpty()) {
@@ -147,7 +147,8 @@ public final class Verifier {
 
     private static Result verifyPostgres(ClusterConfig config, ObjectStore store, SourceScope scope) {
         var reader = new ExactReader(Environment.SYSTEM, store, config.id(), CACHE_BYTES, scope);
-        Function<TableSchema, String> name = table -> name(scope.schema(table.namespace()), table.name());
+        Function<TableSchema, String> name = table ->
+                name(scope.schema(table.namespace()), table.name()) + (scope.isShard() ? " in " + scope.name() : "");
         while (true) {
             Optional<SourceCursor> before = PostgresCaptureNode.lastPublished(config, store);
             try (SourceDigests source = SourceDigests.take(config, Primaries.followed(config, store))) {

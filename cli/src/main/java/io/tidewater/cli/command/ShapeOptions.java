@@ -9,6 +9,7 @@ import io.tidewater.objects.S3Location;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -65,6 +66,13 @@ final class ShapeOptions {
     List<String> sources = new ArrayList<>();
 
     @Option(
+            names = "--shard",
+            paramLabel = "NAME=URL",
+            description =
+                    "Repeat it for each shard, in place of the source without a name. Their equal tables become one. NAME= with no URL removes one.")
+    List<String> shards = new ArrayList<>();
+
+    @Option(
             names = "--store",
             paramLabel = "URL",
             description = "Uses s3://bucket/prefix, with the usual AWS settings, instead of the built-in store.")
@@ -93,6 +101,13 @@ final class ShapeOptions {
                         "Give each --source but one a name of its own, as in --source billing=postgresql://host/billing.");
             }
         }
+        Map<String, String> shardUrls = new LinkedHashMap<>();
+        for (String shard : shards) {
+            Matcher named = NAMED_SOURCE.matcher(shard);
+            if (!named.matches() || shardUrls.put(named.group(1), named.group(2)) != null) {
+                throw new UserError("Give each --shard a name of its own, as in --shard eu=postgresql://host/shop.");
+            }
+        }
         putIfGiven(all, Settings.STORE_URL.name(), store);
         if (store != null) {
             putIfGiven(all, Settings.STORE_ENDPOINT.name(), firstSet("AWS_ENDPOINT_URL_S3", "AWS_ENDPOINT_URL"));
@@ -100,7 +115,7 @@ final class ShapeOptions {
             putIfGiven(all, Settings.STORE_REGION.name(), firstSet("AWS_REGION", "AWS_DEFAULT_REGION"));
         }
         all.putAll(settings.values());
-        return new ClusterPlan(counts, Optional.ofNullable(basePort), all);
+        return new ClusterPlan(counts, Optional.ofNullable(basePort), all, shardUrls);
     }
 
     private static @Nullable String firstSet(String... variables) {

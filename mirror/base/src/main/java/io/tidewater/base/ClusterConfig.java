@@ -54,9 +54,19 @@ public record ClusterConfig(UUID id, List<NodeSpec> nodes, Map<String, String> s
                 .keySet());
     }
 
+    /** The first is the source at {@code source.url}, and the others are among the {@link #furtherSources}. */
+    public List<String> shards() {
+        return FurtherSourceSettings.shards(settings);
+    }
+
+    /** What users call the source that {@link #forSource} has chosen. Of the first, only a shard has a name. */
+    public String shownSourceName() {
+        return shards().stream().findFirst().orElse(sourceName());
+    }
+
     /** The cluster as what works on one source sees it: with that source's URL, and no other. The first has an empty name. */
     public ClusterConfig forSource(String name) {
-        if (name.isEmpty()) {
+        if (name.isEmpty() || shards().indexOf(name) == 0) {
             return this;
         }
         if (!furtherSources().contains(name)) {
@@ -65,6 +75,7 @@ public record ClusterConfig(UUID id, List<NodeSpec> nodes, Map<String, String> s
         Map<String, String> own = new HashMap<>(Maps.filterKeys(settings, key -> !FurtherSourceSettings.isKey(key)));
         own.put(Settings.SOURCE_URL.name(), settings.getOrDefault(FurtherSourceSettings.key(name), ""));
         own.put(ONLY_SOURCE, name);
+        own.remove(Settings.SOURCE_SHARDS.name());
         return new ClusterConfig(id, nodes, own, secrets);
     }
 

@@ -1,8 +1,12 @@
 package io.tidewater.base;
 
+import com.google.common.base.Splitter;
 import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.regex.Matcher;
@@ -36,15 +40,27 @@ public final class FurtherSourceSettings {
         return urls;
     }
 
+    static List<String> shards(Map<String, String> settings) {
+        return Splitter.on(',')
+                .trimResults()
+                .omitEmptyStrings()
+                .splitToList(settings.getOrDefault(Settings.SOURCE_SHARDS.name(), ""));
+    }
+
     static void check(Map<String, String> settings) {
         among(settings).keySet().forEach(FurtherSourceSettings::checkName);
         Map<String, String> urls = Maps.filterValues(among(settings), url -> !url.isEmpty());
-        for (String name : urls.keySet()) {
-            urls.keySet().stream().filter(other -> other.startsWith(name + "_")).forEach(other -> {
-                throw new UserError(
-                        "The sources %s and %s could have schemas of the same name. Choose another name for one."
-                                .formatted(name, other));
-            });
+        List<String> shards = shards(settings);
+        checkShards(shards, urls.keySet());
+        Set<String> withSchemas = Sets.filter(urls.keySet(), name -> !shards.contains(name));
+        for (String name : Sets.union(urls.keySet(), Set.copyOf(shards))) {
+            withSchemas.stream()
+                    .filter(other -> withSchemas.contains(name) && other.startsWith(name + "_"))
+                    .forEach(other -> {
+                        throw new UserError(
+                                "The sources %s and %s could have schemas of the same name. Choose another name for one."
+                                        .formatted(name, other));
+                    });
             if (settings.getOrDefault(Settings.SOURCE_URL.name(), "").isEmpty()) {
                 throw new UserError(
                         "The source %s needs a PostgreSQL source without a name beside it, which decides logins and the defaults of sessions."
@@ -57,6 +73,18 @@ public final class FurtherSourceSettings {
                             "%s cannot be used with the source %s, since a source with a name is mirrored whole."
                                     .formatted(choice.name(), name));
                 }
+            }
+        }
+    }
+
+    private static void checkShards(List<String> shards, Set<String> withUrls) {
+        for (String name : shards) {
+            checkName(name);
+            boolean isFirst = name.equals(shards.getFirst());
+            if (Collections.frequency(shards, name) > 1 || (isFirst && withUrls.contains(name))) {
+                throw new UserError("Two sources or shards have the name %s.".formatted(name));
+            } else if (!isFirst && !withUrls.contains(name)) {
+                throw new UserError("The shard %s needs a URL in %s.".formatted(name, key(name)));
             }
         }
     }

@@ -37,6 +37,11 @@ public final class Settings {
     // PostgreSQL
     public static final Setting<String> SOURCE_URL =
             text("source.url", "", "The PostgreSQL database to mirror. Empty means the built-in source.");
+    public static final Setting<String> SOURCE_SHARDS = text(
+            "source.shards",
+            "",
+            "The names of the [shards](../guides/sources.md#shards), with commas between. The first is at `source.url`.");
+
     /** Stands for one setting for each name. */
     public static final Setting<String> FURTHER_SOURCE_URL = text(
             "source.NAME.url",

@@ -1,5 +1,6 @@
 package io.tidewater.capture;
 
+import io.tidewater.base.Position;
 import io.tidewater.table.metalog.Commit;
 import io.tidewater.table.metalog.SchemaChange;
 import io.tidewater.table.metalog.TableSteps;
@@ -37,9 +38,10 @@ final class Batcher {
         this.buffer = uploader.newBuffer();
     }
 
-    /** Takes one source's commits, in their order, with no other's between them. */
-    synchronized void addAll(int source, List<WholeCommit> commits) {
+    /** Takes one source's commits, in their order, with no other's between them. Returns the position of the last. */
+    synchronized Position addAll(int source, List<WholeCommit> commits) {
         commits.forEach(commit -> add(source, commit));
+        return numbering.head().position();
     }
 
     synchronized void add(int source, WholeCommit whole) {

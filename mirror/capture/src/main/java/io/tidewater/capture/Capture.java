@@ -16,6 +16,7 @@ import io.tidewater.log.LogSlot;
 import io.tidewater.objects.ObjectStore;
 import io.tidewater.table.metalog.Metalog;
 import io.tidewater.table.metalog.MetalogEntry;
+import io.tidewater.table.shard.UnitedTables;
 import io.tidewater.table.source.SourceMark;
 import io.tidewater.table.source.SourceScope;
 import io.tidewater.table.state.AppliedReader;
@@ -60,7 +61,11 @@ public final class Capture {
 
     /** @param unlisted the problems of sources that the mirror has, and the settings do not name */
     private record Running(
-            Pipeline pipeline, Optional<PendingRows> pendingRows, List<SourceReader> readers, List<String> unlisted) {}
+            Pipeline pipeline,
+            Optional<PendingRows> pendingRows,
+            List<SourceReader> readers,
+            List<String> unlisted,
+            List<Departure> departures) {}
 
     private final Environment environment;
     private final ObjectStore store;
@@ -123,6 +128,9 @@ public final class Capture {
                 MetalogEntry published = current.pipeline.published();
                 current.pendingRows.ifPresent(rows -> rows.update(published.totalRows(), published.through()));
                 readings.values().stream().filter(CompletableFuture::isDone).forEach(CompletableFuture::join);
+                if (current.departures.stream().anyMatch(Departure::hasEnded)) {
+                    throw new ResumeRequest("a shard has left");
+                }
                 if (current.pipeline.hasPublished()) {
                     trouble.progressed();
                 }
@@ -181,7 +189,9 @@ public final class Capture {
         MetalogEntry fence = head.map(entry -> MetalogEntry.decode(entry.payload()))
                 .orElse(MetalogEntry.EMPTY)
                 .repeated();
-        if (!fence.head().sources().isEmpty() || !further.wanted().isEmpty()) {
+        if (!fence.head().sources().isEmpty()
+                || !further.wanted().isEmpty()
+                || !further.shards().isEmpty()) {
             takeOverSeveral(head, fence);
             return;
         }
@@ -195,6 +205,7 @@ public final class Capture {
             running = new Running(
                     new Pipeline(environment, store, ImmutableSortedMap.of(0, source), options, writer, fence),
                     Optional.of(new PendingRows(environment, source, appliedRows)),
+                    List.of(),
                     List.of(),
                     List.of());
         });
@@ -224,9 +235,14 @@ public final class Capture {
             environment.sleep(STANDBY_POLL);
             return;
         }
-        MetalogEntry fence = Roster.amended(last, further);
+        Roster.requireSameKinds(last, further);
+        Optional<ShardSink.Shared> shards = Optional.of(further)
+                .filter(list -> !list.shards().isEmpty())
+                .map(SourceList::storedShards)
+                .map(stored -> new ShardSink.Shared(new UnitedTables(stored.catalog()), stored));
+        MetalogEntry fence = Roster.amended(last, further, shards.map(ShardSink.Shared::tables));
         fence(head, fence).ifPresent(writer -> {
-            running = startReaders(writer, fence);
+            running = startReaders(writer, fence, shards);
             last.head().sources().stream()
                     .map(SourceMark::source)
                     .filter(scope -> fence.source(scope.name()).isEmpty())
@@ -242,15 +258,21 @@ public final class Capture {
         return environment.nanoTime() - seenNanos >= LEASE.toNanos();
     }
 
-    private Running startReaders(ChainWriter writer, MetalogEntry fence) {
+    private Running startReaders(ChainWriter writer, MetalogEntry fence, Optional<ShardSink.Shared> shards) {
         List<SourceScope> listed = new ArrayList<>();
         List<String> unlisted = new ArrayList<>();
+        List<Departure> departures = new ArrayList<>();
         SortedMap<Integer, ChangeSource> sources = new TreeMap<>();
         for (SourceMark mark : fence.head().sources()) {
             SourceScope scope = mark.source();
             if (scope.isFirst() || further.wanted().contains(scope.name())) {
                 listed.add(scope);
                 sources.put(scope.number(), opened.computeIfAbsent(scope.number(), _ -> further.open(scope)));
+            } else if (further.unwanted().contains(scope.name())) {
+                listed.add(scope);
+                departures.add(new Departure(
+                        environment, mark, shards.orElseThrow().tables().tablesOf(scope)));
+                sources.put(scope.number(), departures.getLast());
             } else {
                 unlisted.add(SourceStatus.prefix(scope.name())
                         + "Its tables stand still, since this node's file lacks %s. Give it the URL, or no value to remove the source."
@@ -265,7 +287,7 @@ public final class Capture {
                     environment,
                     scope,
                     requireNonNull(sources.get(scope.number())),
-                    pipeline.stagesFor(listed.size()),
+                    pipeline.stagesFor(listed.size(), shards),
                     () -> rowsOf(scope, applied.poll()));
             readers.add(reader);
             // The last epoch's reader may still be waiting for the database.
@@ -280,7 +302,7 @@ public final class Capture {
                             },
                             environment.io()));
         }
-        return new Running(pipeline, Optional.empty(), readers, unlisted);
+        return new Running(pipeline, Optional.empty(), readers, unlisted, departures);
     }
 
     private static long rowsOf(SourceScope source, Progress applied) {

@@ -22,8 +22,8 @@ final class ChangeBuffer {
     }
 
     /** The run that the table's next rows belong in. */
-    TableRun runFor(TableSchema table) {
-        List<Part> parts = partsOf(table.id());
+    TableRun runFor(int tableId, TableSchema table) {
+        List<Part> parts = partsOf(tableId);
         if (!parts.isEmpty() && parts.getLast() instanceof TableRun run && run.accepts(table)) {
             return run;
         }

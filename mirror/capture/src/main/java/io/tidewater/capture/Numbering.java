@@ -47,8 +47,8 @@ final class Numbering {
         SourceMark mark = requireNonNull(marks.get(source));
         long own = whole.commit().position().value();
         long rise = own - mark.position();
-        checkState(rise > 0, "The position of %s falls from %s to %s", mark.source(), mark.position(), own);
-        long step = source == 0 ? rise : Math.min(rise, LONGEST_FURTHER_STEP);
+        checkState(rise >= 0, "The position of %s falls from %s to %s", mark.source(), mark.position(), own);
+        long step = Math.max(1, source == 0 ? rise : Math.min(rise, LONGEST_FURTHER_STEP));
         var position = new Position(last.position().value() + step);
         if (whole.followsRestart() && step > 1) {
             describe.accept(SourceAttributes.skipping(

@@ -1,5 +1,6 @@
 package io.tidewater.capture;
 
+import com.google.common.collect.Lists;
 import io.tidewater.base.Position;
 import io.tidewater.table.codec.ByteOutput;
 import io.tidewater.table.metalog.Commit;
@@ -35,12 +36,14 @@ final class OpenTransaction {
     /** Consecutive records of one table. */
     private static final class Rows implements Event {
         final TableSchema table;
+        final int origin;
         final int start;
         int end;
         int count;
 
-        Rows(TableSchema table, int start) {
+        Rows(TableSchema table, int origin, int start) {
             this.table = table;
+            this.origin = origin;
             this.start = start;
         }
     }
@@ -48,10 +51,12 @@ final class OpenTransaction {
     private record Truncate(int tableId, long sequence) implements Event {}
 
     private final List<Event> events = new ArrayList<>();
-    private final List<Function<Position, SchemaChange>> schemaChanges = new ArrayList<>();
+    private final List<Truncate> truncations = new ArrayList<>();
+    private final List<Function<Position, List<SchemaChange>>> schemaChanges = new ArrayList<>();
     private final List<Chunk> chunks = new ArrayList<>();
     private ByteOutput records;
     private long nextSequence;
+    private int sequenceStep = 1;
     private long weight;
 
     /** Takes an empty buffer for its records. */
@@ -66,25 +71,39 @@ final class OpenTransaction {
         return records.array().length <= RECYCLED_BYTES ? records : null;
     }
 
-    void row(TableSchema table, Operation operation, byte[] row, int offset, int length) {
+    /** Its changes are to come ahead of another transaction's, and their own order does not matter. */
+    void countDown() {
+        nextSequence = -1;
+        sequenceStep = -1;
+    }
+
+    /** @param origin the id under which chunks list the row. For a shard's, that is not the id of the table that will store it. */
+    void row(TableSchema table, int origin, Operation operation, byte[] row, int offset, int length) {
         Rows rows;
         if (!events.isEmpty()
                 && events.getLast() instanceof Rows last
-                && last.table.id() == table.id()
+                && last.origin == origin
                 && last.table.version() == table.version()) {
             rows = last;
         } else {
-            rows = new Rows(table, records.size());
+            rows = new Rows(table, origin, records.size());
             add(rows);
         }
-        RowRecords.write(records, operation, nextSequence++, row, offset, length);
+        RowRecords.write(records, operation, nextSequence, row, offset, length);
+        nextSequence += sequenceStep;
         rows.end = records.size();
         rows.count++;
         weight += RowRecords.weight(table, length);
     }
 
     void truncate(int tableId) {
-        add(new Truncate(tableId, nextSequence++));
+        truncations.add(new Truncate(tableId, nextSequence++));
+        add(truncations.getLast());
+    }
+
+    /** The ids of the tables that it has truncated. */
+    List<Integer> truncated() {
+        return Lists.transform(truncations, Truncate::tableId);
     }
 
     private void add(Event event) {
@@ -94,13 +113,20 @@ final class OpenTransaction {
 
     /** Takes the change as a function of the position, which only the commit will tell. */
     void changeSchema(Function<Position, SchemaChange> change) {
-        schemaChanges.add(change);
+        schemaChanges.add(position -> List.of(change.apply(position)));
+    }
+
+    /** The function is called once. */
+    void changeSchemas(Function<Position, List<SchemaChange>> changes) {
+        schemaChanges.add(changes);
     }
 
     List<SchemaChange> schemaChanges(Position position) {
         return schemaChanges.isEmpty()
                 ? List.of()
-                : schemaChanges.stream().map(change -> change.apply(position)).toList();
+                : schemaChanges.stream()
+                        .flatMap(change -> change.apply(position).stream())
+                        .toList();
     }
 
     /** Of the changes in memory. */
@@ -113,7 +139,7 @@ final class OpenTransaction {
         for (Event event : events) {
             switch (event) {
                 case Rows rows ->
-                    buffer.runFor(rows.table)
+                    buffer.runFor(commit == null ? rows.origin : rows.table.id(), rows.table)
                             .add(records.array(), rows.start, rows.end - rows.start, rows.count, commit);
                 case Truncate(int tableId, long sequence) ->
                     buffer.truncate(tableId, new Truncation(commit == null ? NOT_YET_KNOWN : commit, sequence));
@@ -145,6 +171,7 @@ final class OpenTransaction {
         List<Chunk> undone =
                 chunks.stream().filter(chunk -> chunk.end() > sequence).toList();
         chunks.subList(chunks.size() - undone.size(), chunks.size()).clear();
+        truncations.removeIf(truncation -> truncation.sequence() >= sequence);
         nextSequence = sequence;
         clearMemory();
         // If an upload fails, this epoch ends, and cleanup takes all that it left unpublished.
@@ -165,10 +192,23 @@ final class OpenTransaction {
             }
             chunks.addAll(other.chunks);
             events.addAll(other.events);
+            truncations.addAll(other.truncations);
             records = other.records;
             weight = other.weight;
             nextSequence = Math.max(nextSequence, other.nextSequence);
         }
+    }
+
+    /** Takes away all that it has spilled. */
+    CompletableFuture<List<TableSteps>> takeChunks() {
+        CompletableFuture<List<TableSteps>> steps = stepsOf(List.copyOf(chunks));
+        chunks.clear();
+        return steps;
+    }
+
+    /** In place of those that were taken. */
+    void putChunks(CompletableFuture<List<TableSteps>> steps) {
+        chunks.add(new Chunk(Long.MAX_VALUE, steps));
     }
 
     boolean hasChunks() {

@@ -89,8 +89,8 @@ final class Pipeline {
                         outlet));
     }
 
-    SourceReader.Stages stagesFor(int readers) {
-        return new SourceReader.Stages(uploader, batcher, publisher, options, readers);
+    SourceReader.Stages stagesFor(int readers, Optional<ShardSink.Shared> shards) {
+        return new SourceReader.Stages(uploader, batcher, publisher, options, readers, shards);
     }
 
     /** After an exception the pipeline is finished. */

@@ -255,7 +255,7 @@ final class Publisher {
                                         .orElseThrow()
                                         .rows()
                                 + tables.stream()
-                                        .filter(table -> mark.source().hasId(table.tableId()))
+                                        .filter(table -> mark.source().writesTo(table.tableId()))
                                         .mapToLong(TableSteps::rows)
                                         .sum()))
                 .toList();

@@ -1,6 +1,7 @@
 package io.tidewater.capture;
 
 import io.tidewater.base.Position;
+import io.tidewater.table.shard.StoredShards;
 import io.tidewater.table.source.SourceScope;
 import java.util.List;
 
@@ -15,6 +16,16 @@ public interface SourceList {
     /** Those whose tables are to leave the mirror. One that is on neither list keeps its tables, and stands still. */
     default List<String> unwanted() {
         return List.of();
+    }
+
+    /** The names of the shards, beginning with the first source's. The others are also {@link #wanted}. */
+    default List<String> shards() {
+        return List.of();
+    }
+
+    /** Called only if the mirror has shards. */
+    default StoredShards storedShards() {
+        throw new IllegalStateException("The settings name no shards");
     }
 
     /** Called once for each that is wanted. It must not wait for the database. */

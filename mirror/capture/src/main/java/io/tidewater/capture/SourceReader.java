@@ -25,10 +25,18 @@ import org.slf4j.LoggerFactory;
 final class SourceReader implements Transactions.Outlet {
     private static final Logger LOG = LoggerFactory.getLogger(SourceReader.class);
 
-    /** What the readers of one epoch share. */
-    record Stages(Uploader uploader, Batcher batcher, Publisher publisher, CaptureOptions options, int readers) {}
+    private static final Duration BETWEEN_MOVES = Duration.ofMillis(500);
 
-    private record Resumed(Transactions sink, CommitClock clock, Uploader chunks) {}
+    /** What the readers of one epoch share. */
+    record Stages(
+            Uploader uploader,
+            Batcher batcher,
+            Publisher publisher,
+            CaptureOptions options,
+            int readers,
+            Optional<ShardSink.Shared> shards) {}
+
+    private record Resumed(Transactions sink, Optional<ShardSink> shard, CommitClock clock, Uploader chunks) {}
 
     private final Environment environment;
     private final SourceScope scope;
@@ -40,6 +48,8 @@ final class SourceReader implements Transactions.Outlet {
     private long waitingWeight;
     private long handedNanos;
     private Optional<SourceCursor> handed;
+    private Position handedThrough = Position.ZERO;
+    private long movedNanos;
     private volatile @Nullable Resumed resumed;
     private volatile boolean stopped;
 
@@ -54,6 +64,7 @@ final class SourceReader implements Transactions.Outlet {
         trouble = new Trouble(environment, SourceStatus.prefix(scope.name()));
         handed = stages.publisher.published().cursorOf(scope.number());
         handedNanos = environment.nanoTime();
+        movedNanos = handedNanos;
     }
 
     /** Until {@link #stop}. */
@@ -98,11 +109,20 @@ final class SourceReader implements Transactions.Outlet {
         var clock =
                 new CommitClock(new Watermark(position, 0, mark.freshAsOfMicros()), () -> Pipeline.micros(environment));
         Uploader chunks = stages.uploader.sibling();
-        resumed = new Resumed(
-                new Transactions(
-                        scope, position, clock, share(stages.options.batchBytes()), chunks, stages.publisher, this),
-                clock,
-                chunks);
+        var sink = new Transactions(
+                scope, position, clock, share(stages.options.batchBytes()), chunks, stages.publisher, this);
+        Optional<ShardSink> shard = stages.shards
+                .filter(_ -> scope.isShard())
+                .map(shared ->
+                        new ShardSink(scope, sink, shared, () -> awaitRoom(chunks), stages.publisher::voidObjects));
+        resumed = new Resumed(sink, shard, clock, chunks);
+    }
+
+    private void awaitRoom(Uploader chunks) {
+        while (!stopped && chunks.blocker(share(stages.options.inFlightBytes())).isPresent()) {
+            environment.sleep(Pipeline.TICK);
+        }
+        requireRunning();
     }
 
     private SourceMark mark() {
@@ -125,7 +145,11 @@ final class SourceReader implements Transactions.Outlet {
             return;
         }
         long startMicros = Pipeline.micros(environment);
-        boolean caughtUp = source.read(current.sink, Pipeline.TICK);
+        boolean caughtUp = source.read(current.shard.isPresent() ? current.shard.get() : current.sink, Pipeline.TICK);
+        if (environment.nanoTime() - movedNanos >= BETWEEN_MOVES.toNanos()) {
+            current.shard.ifPresent(shard -> shard.move(() -> handed.orElseThrow()));
+            movedNanos = environment.nanoTime();
+        }
         Duration quiet = Duration.ofNanos(environment.nanoTime() - handedNanos);
         if (!waiting.isEmpty()) {
             if (waitingWeight >= share(stages.options.batchBytes())
@@ -162,17 +186,20 @@ final class SourceReader implements Transactions.Outlet {
         List<WholeCommit> commits = List.copyOf(waiting);
         waiting.clear();
         waitingWeight = 0;
-        stages.batcher.addAll(scope.number(), commits);
+        handedThrough = stages.batcher.addAll(scope.number(), commits);
         handed = Optional.of(cursor);
         handedNanos = environment.nanoTime();
         trouble.progressed();
     }
 
     private void awaitPublished() {
-        while (!stopped
-                && !stages.publisher.announced().cursorOf(scope.number()).equals(handed)) {
+        while (!stopped && stages.publisher.announced().through().isBefore(handedThrough)) {
             environment.sleep(Pipeline.TICK);
         }
+        requireRunning();
+    }
+
+    private void requireRunning() {
         if (stopped) {
             throw new CancellationException("Capture has stopped");
         }

@@ -5,6 +5,7 @@ import io.tidewater.base.UserError;
 import io.tidewater.table.codec.ByteOutput;
 import io.tidewater.table.metalog.Commit;
 import io.tidewater.table.metalog.SchemaChange;
+import io.tidewater.table.metalog.TableSteps;
 import io.tidewater.table.row.Operation;
 import io.tidewater.table.schema.AttributeChange;
 import io.tidewater.table.schema.Predecessor;
@@ -19,6 +20,7 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -77,9 +79,14 @@ final class Transactions implements ChangeSink {
 
     @Override
     public void row(long transaction, TableSchema table, Operation operation, byte[] row, int offset, int length) {
+        row(transaction, table, table.id(), operation, row, offset, length);
+    }
+
+    /** See {@link OpenTransaction#row}. */
+    void row(long transaction, TableSchema table, int origin, Operation operation, byte[] row, int offset, int length) {
         OpenTransaction changes = changesOf(transaction);
         long before = changes.weight();
-        changes.row(table, operation, row, offset, length);
+        changes.row(table, origin, operation, row, offset, length);
         grew(changes, before);
     }
 
@@ -117,8 +124,13 @@ final class Transactions implements ChangeSink {
 
     @Override
     public void describeDatabase(long transaction, AttributeChange change) {
-        AttributeChange renamed = source.isFirst() ? change : attributeNames.inMirror(change);
+        AttributeChange renamed = inMirror(change);
         changesOf(transaction).changeSchema(at -> new SchemaChange.OfDatabase(at, renamed));
+    }
+
+    /** Each change must pass here once, in order. */
+    AttributeChange inMirror(AttributeChange change) {
+        return source.isFirst() ? change : attributeNames.inMirror(change);
     }
 
     @Override
@@ -149,6 +161,24 @@ final class Transactions implements ChangeSink {
             spare = changes.recycle();
         }
         hasRestarted = false;
+    }
+
+    /** Ends a transaction of capture's own, which the source does not have. Returns once it is in the metalog. */
+    void commitBeside(long transaction, SourceCursor last) {
+        OpenTransaction changes = close(transaction);
+        if (changes.hasChunks()) {
+            changes.spill(uploader);
+        }
+        var _ = outlet.take(
+                new WholeCommit(changes, new Commit(position, 0), List.of(), false, clock.freshAsOfMicros(), last));
+        outlet.drain();
+    }
+
+    /** Stores all of a transaction so far, and takes it away. */
+    CompletableFuture<List<TableSteps>> takeSteps(long transaction) {
+        OpenTransaction changes = changesOf(transaction);
+        spill(changes);
+        return changes.takeChunks();
     }
 
     @Override
@@ -205,7 +235,7 @@ final class Transactions implements ChangeSink {
         changes.spill(uploader);
     }
 
-    private OpenTransaction changesOf(long transaction) {
+    OpenTransaction changesOf(long transaction) {
         if (latest == null || latestId != transaction) {
             latest = open.computeIfAbsent(transaction, _ -> begin());
             latestId = transaction;

@@ -138,6 +138,11 @@ public interface Catalog {
         return false;
     }
 
+    /** The names of the shards, if the relation is a table or view of theirs. A feed is not. */
+    default List<String> shardsOf(Relation relation) {
+        return List.of();
+    }
+
     /** An expression over the table's columns that gives a row's {@code tableoid}, if one is known. */
     default Optional<String> tableOid(Relation.Table table) {
         return Optional.empty();

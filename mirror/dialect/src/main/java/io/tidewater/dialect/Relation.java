@@ -3,6 +3,7 @@ package io.tidewater.dialect;
 import io.tidewater.dialect.type.SqlType;
 import io.tidewater.pgsql.PgException;
 import io.tidewater.pgsql.SqlState;
+import io.tidewater.table.schema.Column;
 import io.tidewater.table.schema.SourceFunction;
 import java.util.List;
 import java.util.Optional;
@@ -45,8 +46,15 @@ public sealed interface Relation {
         }
     }
 
-    /** A column that the table has at the source alone. Its {@code id} gives its place among the others. */
-    record Excluded(int id, String name) {}
+    /** A column that the table has at the source alone. Its {@code id} gives its place among the others.
+     *
+     * @param difference what keeps it from being one column of all shards, if it is not excluded by choice
+     */
+    record Excluded(int id, String name, Optional<String> difference) {
+        public Excluded(int id, String name) {
+            this(id, name, Optional.empty());
+        }
+    }
 
     /** One of the server's own views, as a query in PostgreSQL's dialect. */
     record View(String schema, String name, String sql) implements Relation {}
@@ -117,8 +125,13 @@ public sealed interface Relation {
      * A column, which filters know by its {@code id}. Of one that has a {@code domain}, only the type under that is known.
      *
      * @param declared the type that queries see. It differs if the mirror holds only the text of the values.
+     * @param number gives its place among the table's stored and computed columns
      */
-    record Attribute(int id, String name, SqlType type, long collation, boolean domain, SqlType declared) {
+    record Attribute(int id, String name, SqlType type, long collation, boolean domain, SqlType declared, int number) {
+        public Attribute(int id, String name, SqlType type, long collation, boolean domain, SqlType declared) {
+            this(id, name, type, collation, domain, declared, Column.place(id));
+        }
+
         public Attribute(int id, String name, SqlType type, long collation) {
             this(id, name, type, collation, false, type);
         }

@@ -16,6 +16,7 @@ public record RowSecurity(Actor.Role role, List<Policy> policies) {
      *     after the table's name of that moment.
      * @param table the table itself, as the condition calls it
      * @param inputs every relation that the condition can read, the table among them
+     * @param shards the names of those whose rows it holds for, unless that is all
      */
     public record Policy(
             String name,
@@ -23,7 +24,22 @@ public record RowSecurity(Actor.Role role, List<Policy> policies) {
             String condition,
             Relation.Bound table,
             List<Relation.Bound> inputs,
-            List<SourceFunction.Ref> calls) {}
+            List<SourceFunction.Ref> calls,
+            List<String> shards) {
+        public Policy(
+                String name,
+                boolean permissive,
+                String condition,
+                Relation.Bound table,
+                List<Relation.Bound> inputs,
+                List<SourceFunction.Ref> calls) {
+            this(name, permissive, condition, table, inputs, calls, List.of());
+        }
+
+        public Policy in(List<String> some) {
+            return new Policy(name, permissive, condition, table, inputs, calls, some);
+        }
+    }
 
     public static PgException refusal(String table, String policy, String reason) {
         return new PgException(

@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * A snapshot whose scans stop once the guard throws.
@@ -59,7 +60,14 @@ record GuardedSnapshot(Snapshot snapshot, Map<Integer, String> staleSources, Can
 
     @Override
     public void requireFresh(int tableId) {
-        String reason = staleSources.get(SourceScope.ofId(tableId));
+        String reason = staleSources.isEmpty() || !SourceScope.isUnited(tableId)
+                ? staleSources.get(SourceScope.ofId(tableId))
+                : sources().stream()
+                        .filter(mark -> mark.source().isShard())
+                        .flatMap(mark ->
+                                Stream.ofNullable(staleSources.get(mark.source().number())))
+                        .findFirst()
+                        .orElse(null);
         if (reason != null) {
             throw new ReadException(ReadException.Reason.TOO_STALE, reason);
         }

@@ -9,11 +9,13 @@ import io.tidewater.base.Json;
 import io.tidewater.iceberg.Readers.Reader;
 import io.tidewater.iceberg.Versions.Pinned;
 import io.tidewater.table.access.Rights;
+import io.tidewater.table.filter.Filter;
 import io.tidewater.table.schema.AwaitedNames;
 import io.tidewater.table.schema.Description;
 import io.tidewater.table.schema.MaterializedViews;
 import io.tidewater.table.schema.Refill;
 import io.tidewater.table.schema.TableSchema;
+import io.tidewater.table.shard.Shards;
 import io.tidewater.table.state.MirrorState;
 import io.tidewater.table.state.TableState;
 import java.io.IOException;
@@ -192,6 +194,9 @@ final class RestApi {
                                                 name,
                                                 state.applied().position().value())));
         readers.require(reader, state, relation, name);
+        Shards.obstacle(state.table(relation.tableId()).schema(), Filter.TRUE).ifPresent(reason -> {
+            throw new Refusal(HttpURLConnection.HTTP_BAD_REQUEST, "TableIsBeingCopied", "The " + reason + ".");
+        });
         if (state.table(relation.tableId()).copying()
                 || Refill.isAwaitedIn(state.table(relation.tableId()).schema())) {
             throw beingCopied(name);

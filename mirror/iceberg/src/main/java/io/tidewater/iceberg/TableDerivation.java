@@ -29,6 +29,7 @@ import io.tidewater.table.schema.SkippedPositions;
 import io.tidewater.table.schema.TableSchema;
 import io.tidewater.table.schema.TimeBreak;
 import io.tidewater.table.schema.Value;
+import io.tidewater.table.shard.Shards;
 import io.tidewater.table.state.DeleteVectors;
 import io.tidewater.table.state.Descent;
 import io.tidewater.table.state.Exactness;
@@ -103,11 +104,19 @@ final class TableDerivation {
         this.table = state.table(relation.tableId());
         this.feed = relation.feed();
         this.kind = relation.kind();
-        this.columns = switch (kind) {
+        List<Column> stored = switch (kind) {
             case ROWS -> table.schema().columns();
             case FEED -> ChangeColumns.of(table.schema());
             case HISTORY -> joined(table.schema().columns(), HistoryColumns.ALL);
         };
+        long oldest = switch (kind) {
+            case ROWS -> Long.MAX_VALUE;
+            case FEED -> table.feed().oldestPosition().value();
+            case HISTORY -> 0;
+        };
+        this.columns = stored.stream()
+                .filter(column -> !column.isUnshared() && Shards.feedSince(column) <= oldest)
+                .toList();
         this.presentColumnIds = joined(ChangeColumns.of(table.schema()), HistoryColumns.ALL).stream()
                 .map(Column::id)
                 .collect(Collectors.toUnmodifiableSet());
@@ -231,7 +240,11 @@ final class TableDerivation {
         Supplier<EncodedFile> rewrite = () -> rewrites.run(file, columns, () -> {
             // An earlier copy of the table may have had another key.
             var writer = new ParquetWriter(
-                    columns, kind == ScanRequest.Kind.ROWS ? table.schema().keyColumnIds() : List.of());
+                    columns,
+                    kind == ScanRequest.Kind.ROWS
+                                    && columns.containsAll(table.schema().keyColumns())
+                            ? table.schema().keyColumnIds()
+                            : List.of());
             ParquetReader.open(file, ByteSource.of(environment, store, file).fetched(0, file.length()))
                     .blocks(resolved)
                     .forEachRemaining(block ->

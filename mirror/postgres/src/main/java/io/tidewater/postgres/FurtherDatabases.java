@@ -14,7 +14,9 @@ import io.tidewater.capture.SourceList;
 import io.tidewater.objects.Listing;
 import io.tidewater.objects.StoreException;
 import io.tidewater.scan.snapshot.ExactReader;
+import io.tidewater.scan.snapshot.ShardReader;
 import io.tidewater.table.schema.TableSchema;
+import io.tidewater.table.shard.StoredShards;
 import io.tidewater.table.source.SourceScope;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -47,6 +49,16 @@ final class FurtherDatabases implements SourceList {
     @Override
     public List<String> wanted() {
         return context.config().furtherSources();
+    }
+
+    @Override
+    public List<String> shards() {
+        return context.config().shards();
+    }
+
+    @Override
+    public StoredShards storedShards() {
+        return new ShardReader(context.environment(), store, context.config().id(), CACHE_BYTES);
     }
 
     @Override

@@ -59,7 +59,8 @@ public final class PostgresCaptureNode implements Node {
         this.further = new FurtherDatabases(context, store);
         this.capture = CaptureWorker.start(context, store, source, further);
         register(context.metrics());
-        Stream.concat(Stream.of(""), further.wanted().stream()).forEach(name -> register(context.metrics(), name));
+        Stream.concat(Stream.of(firstName()), further.wanted().stream())
+                .forEach(name -> register(context.metrics(), name));
     }
 
     /** The figures of one of several sources. */
@@ -107,12 +108,17 @@ public final class PostgresCaptureNode implements Node {
     /** By name. */
     private Map<String, PostgresSource> sources() {
         Map<String, PostgresSource> all = new TreeMap<>(further.opened());
-        all.put("", source);
+        all.put(firstName(), source);
         return all;
     }
 
+    private String firstName() {
+        return context.config().shownSourceName();
+    }
+
     private boolean isStandingBy() {
-        return capture.isStandingBy() || (source.isStandingBy() && markOf("").isEmpty());
+        return capture.isStandingBy()
+                || (source.isStandingBy() && markOf(firstName()).isEmpty());
     }
 
     /** As a position of that source. */
@@ -257,7 +263,7 @@ public final class PostgresCaptureNode implements Node {
                     .ifPresent(reason -> problems.add("Copying every table again, because %s. %s until that is done."
                             .formatted(
                                     reason,
-                                    markOf("").isEmpty()
+                                    markOf(firstName()).isEmpty()
                                             ? "The mirror stays at its last position"
                                             : "They stay as they were")));
             progress.lockWait()

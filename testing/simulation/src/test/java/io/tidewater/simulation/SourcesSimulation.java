@@ -3,6 +3,7 @@ package io.tidewater.simulation;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Lists;
 import io.tidewater.apply.ApplyOptions;
 import io.tidewater.apply.ApplyWorker;
@@ -22,6 +23,7 @@ import io.tidewater.objects.StoreException;
 import io.tidewater.scan.Cancellation;
 import io.tidewater.scan.ScanRequest;
 import io.tidewater.scan.snapshot.ExactReader;
+import io.tidewater.scan.snapshot.ShardReader;
 import io.tidewater.scan.snapshot.Snapshot;
 import io.tidewater.simulation.check.Analysts;
 import io.tidewater.simulation.check.Promise;
@@ -40,6 +42,7 @@ import io.tidewater.table.schema.SourceCursor;
 import io.tidewater.table.schema.TableSchema;
 import io.tidewater.table.schema.Value;
 import io.tidewater.table.schema.ValueOrder;
+import io.tidewater.table.shard.StoredShards;
 import io.tidewater.table.source.SourceMark;
 import io.tidewater.table.source.SourceScope;
 import io.tidewater.table.source.TableRenaming;
@@ -57,6 +60,7 @@ import java.util.TreeMap;
 import java.util.random.RandomGenerator;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.pcollections.TreePMap;
 
 /**
  * One seeded run with three sources, two capture nodes that the store elects, and faults. One source is added and another removed under
@@ -67,8 +71,10 @@ final class SourcesSimulation {
     private static final Duration TRAFFIC = Duration.ofSeconds(40);
     private static final Duration FRESH = Duration.ofSeconds(60);
 
-    /** @param innerReads of a source's commit that ends no batch */
-    record Outcome(long reads, long innerReads, long epochs, long resumes) {}
+    /** @param innerReads of a source's commit that ends no batch
+     * @param sharedColumns of several shards, that were read with rows
+     */
+    record Outcome(long reads, long innerReads, long epochs, long resumes, long sharedColumns) {}
 
     private final class Member {
         final SourceScope scope;
@@ -80,7 +86,7 @@ final class SourcesSimulation {
         Member(SourceScope scope) {
             this.scope = scope;
             source = new Source("model " + scope.name());
-            traffic = new Traffic(source, random, scope.firstId() - 1);
+            traffic = new Traffic(source, random, scope.firstId() - 1, scope.isShard());
         }
     }
 
@@ -94,29 +100,38 @@ final class SourcesSimulation {
     private final List<String> wanted = new ArrayList<>(List.of("second"));
     private final List<String> unwanted = new ArrayList<>();
     private final Map<String, Host> hosts = new TreeMap<>();
+    private final UnitedChecks united = new UnitedChecks();
     private long reads;
     private long innerReads;
     private long resumes;
 
-    private SourcesSimulation(long seed) {
+    private SourcesSimulation(long seed, boolean areShards) {
         random = new SplittableRandom(seed);
         plan = RunPlan.draw(random);
         network = new Network(scheduler, bucket, random, Duration.ofSeconds(8));
         clock = new Host("clock", scheduler, random, false);
-        members = Stream.of(SourceScope.FIRST, new SourceScope(1, "second"), new SourceScope(2, "third"))
+        members = Stream.of(
+                        areShards ? SourceScope.shard(0, "one") : SourceScope.FIRST,
+                        new SourceScope(1, "second", areShards),
+                        new SourceScope(2, "third", areShards))
                 .map(Member::new)
                 .toList();
     }
 
-    static Outcome run(long seed) {
-        var simulation = new SourcesSimulation(seed);
+    static Outcome run(long seed, boolean areShards) {
+        var simulation = new SourcesSimulation(seed, areShards);
         long[] epochs = new long[1];
         try {
             simulation.scheduler.run(simulation.clock, () -> epochs[0] = simulation.play());
         } catch (AssertionError | RuntimeException e) {
             throw new AssertionError("Seed %d: %s%n%s".formatted(seed, e, simulation.plan), e);
         }
-        return new Outcome(simulation.reads, simulation.innerReads, epochs[0], simulation.resumes);
+        return new Outcome(
+                simulation.reads,
+                simulation.innerReads,
+                epochs[0],
+                simulation.resumes,
+                simulation.united.sharedColumns());
     }
 
     private long play() {
@@ -149,13 +164,46 @@ final class SourcesSimulation {
         awaitServed(members.stream().filter(member -> !member.equals(down)).toList());
         down.downUntil = 0;
         awaitServed(members);
-
+        awaitUnited();
         unwanted.add(wanted.removeFirst());
         restartCapture();
         members.getFirst().source.commit(List.of());
         awaitServed(List.of(members.getFirst(), members.getLast()));
+        awaitUnited();
         assertThat(read().sources()).extracting(SourceMark::source).doesNotContain(members.get(1).scope);
         return head().epoch().value();
+    }
+
+    private boolean areShards() {
+        return members.getFirst().scope.isShard();
+    }
+
+    /** Whatever the shards have been through, all that they now have alike becomes readable. */
+    private void awaitUnited() {
+        long deadline = scheduler.nanos() + FRESH.toNanos();
+        while (areShards()) {
+            Snapshot live = read();
+            Optional<String> lack = live.sources().size() > wanted.size() + 1
+                    ? Optional.of("a shard has not left")
+                    : UnitedChecks.stillClosed(live, modelsAt(live));
+            if (lack.isEmpty()) {
+                return;
+            }
+            Promise.FRESH.require(scheduler.nanos() < deadline, "%s", lack.get());
+            clock.sleep(Duration.ofSeconds(2));
+        }
+    }
+
+    /** A shard that is leaving has no tables after its last commit. */
+    private Map<SourceScope, Collection<Table>> modelsAt(Snapshot snapshot) {
+        return snapshot.sources().stream()
+                .collect(ImmutableMap.toImmutableMap(
+                        SourceMark::source,
+                        mark -> members.get(mark.source().number())
+                                .source
+                                .at(mark.position())
+                                .map(TreePMap::values)
+                                .orElse(List.of())));
     }
 
     private void strike() {
@@ -195,6 +243,18 @@ final class SourcesSimulation {
             @Override
             public List<String> unwanted() {
                 return removed;
+            }
+
+            @Override
+            public List<String> shards() {
+                return areShards()
+                        ? Stream.concat(Stream.of("one"), names.stream()).toList()
+                        : List.of();
+            }
+
+            @Override
+            public StoredShards storedShards() {
+                return new ShardReader(host, store, RunPlan.MIRROR, 1 << 20);
             }
 
             @Override
@@ -271,6 +331,10 @@ final class SourcesSimulation {
     }
 
     private void check(Snapshot snapshot) {
+        if (areShards()) {
+            united.check(snapshot, modelsAt(snapshot));
+            return;
+        }
         List<TableSchema> expected = new ArrayList<>();
         for (SourceMark mark : snapshot.sources()) {
             Member member = members.get(mark.source().number());
@@ -306,7 +370,16 @@ final class SourcesSimulation {
             Collection<Table> tables = member.source.at(commit).orElseThrow().values();
             Promise.requireSameRows(
                     snapshot.tables(), tables.stream().map(Table::schema).toList(), "the catalog of " + member.scope);
-            tables.forEach(table -> check(snapshot, table));
+            for (Table table : tables) {
+                if (areShards()) {
+                    Promise.requireSameRows(
+                            scan(snapshot, table.schema(), false, table.schema().columns()),
+                            table.values(),
+                            "a table of " + member.scope);
+                } else {
+                    check(snapshot, table);
+                }
+            }
             innerReads += asked < published ? 1 : 0;
         }
     }

@@ -5,16 +5,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidewater.testkit.Slow;
 import java.util.List;
 import java.util.stream.LongStream;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Slow
 class SourcesSimulationTest {
+    private static final long FIRST = Long.getLong("simulation.first", 0);
     private static final int SEEDS = Integer.getInteger("simulation.sources", 12);
 
-    @Test
-    void everyReadIsAnExactPrefixOfEachSource() {
-        List<SourcesSimulation.Outcome> runs =
-                LongStream.range(0, SEEDS).mapToObj(SourcesSimulation::run).toList();
+    @ParameterizedTest(name = "shards: {0}")
+    @ValueSource(booleans = {false, true})
+    void everyReadIsAnExactPrefixOfEachSource(boolean areShards) {
+        List<SourcesSimulation.Outcome> runs = LongStream.range(FIRST, FIRST + SEEDS)
+                .mapToObj(seed -> SourcesSimulation.run(seed, areShards))
+                .toList();
 
         // A run in which nothing happened would pass too.
         assertThat(runs.stream().mapToLong(SourcesSimulation.Outcome::reads).sum())
@@ -24,5 +28,10 @@ class SourcesSimulationTest {
                         .sum())
                 .isGreaterThan(SEEDS);
         assertThat(runs).allMatch(run -> run.epochs() > 2 && run.resumes() > run.epochs());
+        assertThat(runs.stream()
+                                .mapToLong(SourcesSimulation.Outcome::sharedColumns)
+                                .sum()
+                        > SEEDS)
+                .isEqualTo(areShards);
     }
 }

@@ -3,7 +3,6 @@ package io.tidewater.apply.indexes;
 import io.tidewater.apply.indexes.PolicyTerms.Field;
 import io.tidewater.table.access.SourceAccess;
 import io.tidewater.table.index.IndexRequest;
-import io.tidewater.table.schema.Column;
 import io.tidewater.table.schema.SourceView;
 import io.tidewater.table.schema.TableSchema;
 import io.tidewater.table.state.Ancestor;
@@ -99,7 +98,7 @@ final class Tenancy {
     private Optional<IndexRequest> on(Field field) {
         return Optional.ofNullable(tables.get(field.tableOid()))
                 .flatMap(table -> table.columns().stream()
-                        .filter(column -> Column.place(column.id()) == field.number())
+                        .filter(column -> !column.isUnshared() && column.number() == field.number())
                         .findFirst()
                         .map(column -> IndexRequest.want(table.id(), column.id(), List.of())));
     }

@@ -19,7 +19,7 @@ import io.tidewater.pgsql.SqlState;
 import io.tidewater.pgsql.lexer.Quoting;
 import io.tidewater.pgsql.type.Field;
 import io.tidewater.pgsql.type.PrintedType;
-import io.tidewater.table.schema.Column;
+import io.tidewater.table.schema.TableSchema;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -39,13 +39,14 @@ import java.util.stream.Stream;
  * <p>The mirror checks each such scan as it does any query, so nothing here has to guard rows.
  */
 final class RelationDeclarations {
-    private record Attribute(int id, String name, SqlType type, int modifier, long collation) {}
+    private record Attribute(int id, int number, String name, SqlType type, int modifier, long collation) {}
 
     private final Excerpt excerpt;
     private final boolean pushesConditions;
     private final Set<String> found = new HashSet<>();
     private final Set<ObjectName> unreadable = new HashSet<>();
     private final Set<ObjectName> ownViews = new HashSet<>();
+    private final Set<String> sharded = new HashSet<>();
     private final Set<String> partitioned = new HashSet<>();
     private final Map<String, List<Relation.Excluded>> excluded = new HashMap<>();
     private final Set<String> xmlColumns = new HashSet<>();
@@ -111,6 +112,9 @@ final class RelationDeclarations {
 
     private Declaration declare(ObjectName name, Relation relation) {
         found.add(name.name());
+        if (!catalog().shardsOf(relation).isEmpty()) {
+            sharded.add(name.name());
+        }
         if (!excerpt.source.functions().isMirrored(relation)) {
             throw PgException.unsupported("reading %s in a statement that needs the companion".formatted(name.sql()));
         }
@@ -163,7 +167,8 @@ final class RelationDeclarations {
         }
         List<String> key = attributes.stream()
                 .filter(column -> relation instanceof Relation.Table table
-                        && table.primaryKey().contains(column.id))
+                        && table.primaryKey().contains(column.id)
+                        && catalog().shardsOf(table).isEmpty())
                 .map(Attribute::name)
                 .toList();
         excerpt.order.add(
@@ -221,7 +226,9 @@ final class RelationDeclarations {
     }
 
     private static String key(ObjectName name, Relation relation, List<Attribute> attributes) {
-        if (!(relation instanceof Relation.Table table) || table.primaryKey().isEmpty()) {
+        if (!(relation instanceof Relation.Table table)
+                || table.primaryKey().isEmpty()
+                || table.primaryKey().contains(TableSchema.SHARD.id())) {
             return "";
         }
         List<Integer> ids = Lists.transform(attributes, Attribute::id);
@@ -248,6 +255,7 @@ final class RelationDeclarations {
                     .stream()
                             .map(column -> new Attribute(
                                     0,
+                                    0,
                                     column.name(),
                                     column.type(),
                                     column.modifier(),
@@ -262,9 +270,12 @@ final class RelationDeclarations {
                 .filter(Relation.Attribute::domain)
                 .forEach(column -> excerpt.domains.add(name, column.name()));
         List<Attribute> all = new ArrayList<>();
-        table.columns()
+        boolean isSharded = !catalog().shardsOf(table).isEmpty();
+        table.columns().stream()
+                .filter(column -> !(isSharded && column.id() == TableSchema.SHARD.id()))
                 .forEach(column -> all.add(new Attribute(
                         column.id(),
+                        column.number(),
                         column.name(),
                         column.declared(),
                         modifier(table, column.name(), column.declared()),
@@ -273,11 +284,12 @@ final class RelationDeclarations {
             all.removeIf(stored -> stored.name.equals(column.name()));
             all.add(new Attribute(
                     column.id(),
+                    column.id(),
                     column.name(),
                     column.type(),
                     modifier(table, column.name(), column.type()),
                     column.type().defaultCollation()));
-            all.sort(Comparator.comparingInt(any -> Column.place(any.id)));
+            all.sort(Comparator.comparingInt(Attribute::number));
         }
         return all;
     }
@@ -364,6 +376,17 @@ final class RelationDeclarations {
 
     /** Declines wherever the difference between such a view and the source's table might show. */
     void check(List<SqlText> texts) {
+        if (!sharded.isEmpty() && excerpt.hasWord(TableSchema.SHARD.name())) {
+            throw new Declined("its tables have no column " + TableSchema.SHARD.name());
+        }
+        for (SqlText definition : texts.subList(1, texts.size())) {
+            definition.words().forEach(index -> {
+                if (sharded.contains(definition.at(index).text())) {
+                    throw new Declined("a view or function of the shards would read %s across them"
+                            .formatted(definition.at(index).text()));
+                }
+            });
+        }
         if (xmlColumns.stream().anyMatch(excerpt::hasWord)
                 && Stream.of("text", "varchar", "char", "character", "bpchar", "xmlserialize")
                         .anyMatch(excerpt::hasWord)) {

@@ -43,7 +43,6 @@ import io.tidewater.pgsql.type.UserType;
 import io.tidewater.table.schema.SourceFunction;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
-import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
@@ -92,8 +91,7 @@ public final class Analysis {
     public final Effects effects = new Effects();
     public final TypeQuestions types = new TypeQuestions();
 
-    /** The values that {@code *} leaves out. */
-    public final Set<Expr> systemColumns = new HashSet<>();
+    public final ShardReads shards = new ShardReads(this);
 
     private final Set<SqlType> columnTypes = new LinkedHashSet<>();
     private final Set<SqlType> typesInViews = new LinkedHashSet<>();

@@ -15,7 +15,6 @@ import io.tidewater.dialect.type.Kind;
 import io.tidewater.dialect.type.SqlType;
 import io.tidewater.pgsql.PgException;
 import io.tidewater.pgsql.SqlState;
-import io.tidewater.table.schema.Column;
 import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -38,8 +37,7 @@ public final class ComputedColumns {
         SortedMap<Integer, NamedValue> columns = new TreeMap<>();
         for (int i = 0; i < table.columns().size(); i++) {
             columns.put(
-                    Column.place(table.columns().get(i).id()),
-                    stored.names().columns().get(i));
+                    table.columns().get(i).number(), stored.names().columns().get(i));
         }
         List<Plan.Projection> outputs = new ArrayList<>();
         stored.plan().slots().forEach(slot -> outputs.add(new Plan.Projection(slot, slot)));

@@ -7,8 +7,10 @@ import io.tidewater.dialect.analysis.scope.FromNamespace;
 import io.tidewater.dialect.analysis.scope.NamedValue;
 import io.tidewater.dialect.syntax.Node;
 import io.tidewater.pgsql.PgException;
-import io.tidewater.table.schema.Column;
+import io.tidewater.pgsql.SqlState;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 
 /**
@@ -18,12 +20,19 @@ import java.util.stream.Stream;
 public final class ExcludedColumns {
     private final Multiset<String> names = HashMultiset.create();
 
+    private final Map<String, String> differences = new HashMap<>();
+
     /** @param renamed how many of the table's first columns an alias names anew */
     void add(Relation.Table table, List<Relation.Excluded> columns, int renamed) {
         for (Relation.Excluded column : columns) {
             names.add(column.name());
+            column.difference()
+                    .ifPresent(reason -> differences.put(
+                            column.name(),
+                            "column \"%s\" of table \"%s\" is not the same in all shards: %s"
+                                    .formatted(column.name(), table.name(), reason)));
             if (table.columns().stream()
-                            .filter(kept -> Column.place(kept.id()) < column.id())
+                            .filter(kept -> kept.number() < column.id())
                             .count()
                     < renamed) {
                 throw refusal("a list of column aliases that reaches", column.name());
@@ -47,6 +56,14 @@ public final class ExcludedColumns {
         }
     }
 
+    /** Says why a name that may be that of a column of only some shards means nothing. */
+    public PgException explain(Node.Name name, PgException failure) {
+        String column = name.parts().getLast();
+        return failure.state() == SqlState.UNDEFINED_COLUMN && differences.containsKey(column)
+                ? refusal("", column).at(name.offset())
+                : failure;
+    }
+
     void checkNaturalJoin(FromNamespace both) {
         Stream.concat(
                         both.columns().stream().map(NamedValue::name).filter(this::has),
@@ -57,7 +74,9 @@ public final class ExcludedColumns {
                 });
     }
 
-    private static PgException refusal(String what, String column) {
-        return PgException.unsupported("%s the excluded column \"%s\"".formatted(what, column));
+    private PgException refusal(String what, String column) {
+        return differences.containsKey(column)
+                ? new PgException(SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, differences.get(column))
+                : PgException.unsupported("%s the excluded column \"%s\"".formatted(what, column));
     }
 }

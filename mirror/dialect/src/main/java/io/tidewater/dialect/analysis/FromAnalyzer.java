@@ -40,6 +40,7 @@ import io.tidewater.dialect.type.SqlType;
 import io.tidewater.pgsql.PgException;
 import io.tidewater.pgsql.SqlState;
 import io.tidewater.pgsql.lexer.TypeName;
+import io.tidewater.table.schema.TableSchema;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -164,6 +165,7 @@ final class FromAnalyzer {
             case Relation.SourceView view -> analysis.policies.unread.noted(analysis.views.rows(view, source.offset()));
             case Relation.Table table -> scan(table, source, key);
         });
+        analysis.shards.noteRead(rows.plan());
         analysis.closed.add(relation, rows.names().columns(), closed);
         rows.names().columns().forEach(column -> analysis.learn(column.value().type()));
         List<NamedValue> columns = bound
@@ -268,6 +270,7 @@ final class FromAnalyzer {
                     analysis.catalog.excludedColumns(table),
                     source.alias() == null ? 0 : source.alias().columns().size());
         }
+        boolean isSharded = !analysis.catalog.shardsOf(table).isEmpty();
         List<Slot> slots = new ArrayList<>();
         List<NamedValue> columns = new ArrayList<>();
         for (Relation.Attribute column : table.columns()) {
@@ -277,22 +280,27 @@ final class FromAnalyzer {
             Expr value = column.type().equals(column.declared())
                     ? TextForms.fromScan(functions, slots.getLast(), column.type())
                     : TextForms.trusted(functions, slots.getLast(), column.declared());
-            columns.add(new NamedValue(column.name(), value, column.declared().modifier()));
-            if (table.schema().equals("pg_catalog") && column.name().equals("tableoid")) {
-                analysis.systemColumns.add(value);
-            }
+            columns.add(new NamedValue(column.name(), value, column.declared().modifier())
+                    .hiddenIf((table.schema().equals("pg_catalog")
+                                    && column.name().equals("tableoid"))
+                            || (isSharded && column.id() == TableSchema.SHARD.id())));
             if (table.primaryKey().contains(column.id())) {
                 key.add(value);
             }
         }
         Plan all = analysis.writes.scan(table, slots, source);
         boolean empty = source.only() && analysis.catalog.isPartitioned(table);
+        if (empty && isSharded) {
+            throw PgException.unsupported("ONLY for a table that is partitioned in a shard");
+        }
         var stored = new Input(
                 empty ? filtered(all, List.of(Core.not(Core.TRUE))) : all,
                 FromNamespace.of("", columns),
                 List.of(),
                 sequenceOf(table, columns, key));
-        return ComputedColumns.add(analysis, table, analysis.policies.visible(table, stored, source.offset()));
+        Supplier<Input> visible = () -> analysis.policies.visible(table, stored, source.offset());
+        return ComputedColumns.add(
+                analysis, table, isSharded ? analysis.shards.rowsOf(table, stored, visible) : visible.get());
     }
 
     /** Tools list a table's columns without ORDER BY, since PostgreSQL finds them by an index that has them in order. */
@@ -489,9 +497,10 @@ final class FromAnalyzer {
             case Source.Using(List<String> names, var _) -> merge(join.type(), left.names(), right.names(), names, on);
             case Source.Natural _ -> {
                 analysis.excluded.checkNaturalJoin(both);
-                List<String> names = left.names().columns().stream()
+                List<String> names = NamedValue.shown(left.names().columns()).stream()
                         .map(NamedValue::name)
-                        .filter(name -> FromNamespace.find(right.names().columns(), name)
+                        .filter(name -> FromNamespace.find(
+                                        NamedValue.shown(right.names().columns()), name)
                                 .isPresent())
                         .toList();
                 yield merge(join.type(), left.names(), right.names(), names, on);
@@ -579,7 +588,8 @@ final class FromAnalyzer {
                     merged,
                     modifier,
                     folding,
-                    type == JoinType.FULL || needsCast.test(shown) ? Optional::empty : shown.origin()));
+                    type == JoinType.FULL || needsCast.test(shown) ? Optional::empty : shown.origin(),
+                    first.hidden() && second.hidden()));
         }
 
         Stream.concat(left.columns().stream(), right.columns().stream())

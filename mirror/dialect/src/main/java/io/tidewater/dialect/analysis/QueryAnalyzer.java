@@ -203,7 +203,7 @@ public final class QueryAnalyzer {
     }
 
     /** Their UNION ALL, which nests only as deep as the logarithm of their number. */
-    private Rows balanced(List<Rows> arms) {
+    Rows balanced(List<Rows> arms) {
         int half = (arms.size() + 1) / 2;
         return arms.size() == 1
                 ? arms.getFirst()

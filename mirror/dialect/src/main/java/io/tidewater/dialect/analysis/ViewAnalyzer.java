@@ -141,9 +141,8 @@ public final class ViewAnalyzer {
                 view.sql(),
                 view.inputs(),
                 view.calls(),
-                () -> analysis.queries
-                        .analyze(Parser.vettedQuery(view.sql()), Scope.TOP)
-                        .asInput(analysis.functions));
+                () -> analysis.shards.rowsOf(
+                        view, () -> analysis.queries.analyze(Parser.vettedQuery(view.sql()), Scope.TOP)));
         open.push(opened);
         try {
             Input rows = declared(

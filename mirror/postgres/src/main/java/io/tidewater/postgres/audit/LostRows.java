@@ -3,7 +3,6 @@ package io.tidewater.postgres.audit;
 import com.google.common.base.Suppliers;
 import io.tidewater.base.Environment;
 import io.tidewater.postgres.schema.MirrorCatalog;
-import io.tidewater.table.state.LostTables;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -14,7 +13,7 @@ final class LostRows {
     private static final Duration INTERVAL = Duration.ofSeconds(5);
 
     private final Environment environment;
-    private final Supplier<LostTables> lostTables;
+    private final Supplier<Supplier<List<Integer>>> lostTables;
     private final MirrorCatalog catalog;
     private CompletableFuture<List<Integer>> answer = CompletableFuture.completedFuture(List.of());
     private long dueNanos;
@@ -43,7 +42,7 @@ final class LostRows {
 
     private List<Integer> ask() {
         try {
-            return lostTables.get().stillLost();
+            return lostTables.get().get();
         } catch (RuntimeException _) {
             return List.of(); // It must not stop capture. Other parts report a store that fails, and this asks again.
         }

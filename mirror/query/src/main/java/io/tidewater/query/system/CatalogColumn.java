@@ -62,7 +62,7 @@ record CatalogColumn(
      */
     static NavigableMap<Integer, CatalogColumn> of(TableSchema table) {
         NavigableMap<Integer, CatalogColumn> columns = new TreeMap<>();
-        table.sourceColumns().forEach(column -> columns.put(Column.place(column.id()), of(column)));
+        table.sourceColumns().forEach(column -> columns.put(column.number(), of(column)));
         for (NamingColumn column : NamingColumn.of(table)) {
             SqlType type = SqlType.parse(column.type());
             columns.put(column.id(), new CatalogColumn(column.name(), type, -1, column.notNull(), 0, null, Map.of()));

@@ -881,7 +881,7 @@ public final class CatalogRows {
     }
 
     private boolean showsKey(TableSchema table) {
-        return !table.hasRowId()
+        return table.hasSourceKey()
                 && table.keyColumnIds().stream().allMatch(id -> isOpen(Part.TABLE.oid(table), Column.place(id)));
     }
 

@@ -6,7 +6,6 @@ import io.tidewater.dialect.type.SqlType;
 import io.tidewater.pgsql.type.UserType;
 import io.tidewater.query.system.CatalogRows.Part;
 import io.tidewater.table.schema.Attributes;
-import io.tidewater.table.schema.Column;
 import io.tidewater.table.schema.ColumnDomain;
 import io.tidewater.table.schema.SourceView;
 import io.tidewater.table.schema.TableSchema;
@@ -45,7 +44,7 @@ final class Domains {
 
     private static boolean hasLostDomain(TableSchema table, int number) {
         return table.sourceColumns().stream()
-                .anyMatch(column -> Column.place(column.id()) == number
+                .anyMatch(column -> column.number() == number
                         && column.attributes().get("domain").isEmpty());
     }
 

@@ -65,6 +65,7 @@ final class ForeignKeyRows {
 
     static List<ForeignKey> keysOf(RelationNamespace namespace, TableSchema table) {
         return SourceView.oidOf(table)
+                .filter(_ -> !table.isSharded())
                 .map(oid -> ForeignKey.of(namespace.database(), oid))
                 .orElse(List.of());
     }

@@ -2,6 +2,7 @@ package io.tidewater.query.system;
 
 import static io.tidewater.table.history.HistoryColumns.joined;
 
+import com.google.common.collect.Streams;
 import io.tidewater.dialect.Relation;
 import io.tidewater.dialect.ResultColumn;
 import io.tidewater.dialect.collation.CollationAttributes;
@@ -19,6 +20,7 @@ import io.tidewater.table.schema.GeneratedDoubts;
 import io.tidewater.table.schema.Generation;
 import io.tidewater.table.schema.NamingColumn;
 import io.tidewater.table.schema.TableSchema;
+import io.tidewater.table.shard.Shards;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -65,10 +67,16 @@ public record Mirrored(TableSchema schema, ScanRequest.Kind kind) {
     }
 
     List<Column> columns() {
+        List<Column> own = schema.isSharded()
+                ? joined(schema.sourceColumns(), List.of(TableSchema.SHARD))
+                : schema.sourceColumns();
         return switch (kind) {
-            case ROWS -> schema.sourceColumns();
-            case FEED -> ChangeColumns.of(schema);
-            case HISTORY -> joined(schema.sourceColumns(), HistoryColumns.ALL);
+            case ROWS -> own;
+            case FEED ->
+                ChangeColumns.of(schema).stream()
+                        .filter(column -> !column.isUnshared())
+                        .toList();
+            case HISTORY -> joined(own, HistoryColumns.ALL);
         };
     }
 
@@ -123,7 +131,7 @@ public record Mirrored(TableSchema schema, ScanRequest.Kind kind) {
                                         || numbers.contains(column.id()))
                                 .map(Relation.Computed::name),
                         columns().stream()
-                                .filter(column -> numbers.contains(Column.place(column.id())))
+                                .filter(column -> numbers.contains(column.number()))
                                 .map(Column::name))
                 .collect(Collectors.toSet());
     }
@@ -139,6 +147,13 @@ public record Mirrored(TableSchema schema, ScanRequest.Kind kind) {
     }
 
     List<Relation.Excluded> excludedColumns() {
+        if (schema.isSharded()) {
+            return Streams.mapWithIndex(
+                            Shards.unshared(schema).entrySet().stream(),
+                            (column, i) -> new Relation.Excluded(
+                                    Column.ID_STEP + (int) i, column.getKey(), Optional.of(column.getValue())))
+                    .toList();
+        }
         return feed()
                 ? List.of()
                 : ExcludedColumn.of(schema).stream()
@@ -156,7 +171,8 @@ public record Mirrored(TableSchema schema, ScanRequest.Kind kind) {
                 heldAsText ? SqlType.TEXT : type,
                 CollationAttributes.of(column).orElse(type.defaultCollation()),
                 column.attributes().get("domain").isPresent(),
-                type);
+                type,
+                column.number());
     }
 
     /** The columns that {@code *} stands for. */
@@ -164,10 +180,10 @@ public record Mirrored(TableSchema schema, ScanRequest.Kind kind) {
         SortedMap<Integer, ResultColumn> all = new TreeMap<>();
         BiFunction<String, SqlType, ResultColumn> of =
                 (name, type) -> new ResultColumn(name, type.plain(), type.modifier());
-        relation()
-                .columns()
+        relation().columns().stream()
+                .filter(column -> column.id() != TableSchema.SHARD.id())
                 .forEach(column -> all.put(
-                        Column.place(column.id()),
+                        column.number(),
                         of.apply(column.name(), column.declared()).collated(column.collation())));
         computedColumns().forEach(column -> all.put(column.id(), of.apply(column.name(), column.type())));
         return List.copyOf(all.values());
@@ -178,6 +194,8 @@ public record Mirrored(TableSchema schema, ScanRequest.Kind kind) {
                 schema.namespace(),
                 name(),
                 columns().stream().map(Mirrored::attribute).toList(),
-                !isTable() || schema.hasRowId() ? List.of() : schema.keyColumnIds());
+                !isTable() || schema.hasRowId() || schema.keyColumns().stream().anyMatch(Column::isUnshared)
+                        ? List.of()
+                        : schema.keyColumnIds());
     }
 }

@@ -18,7 +18,6 @@ import io.tidewater.table.access.RelationAccess;
 import io.tidewater.table.access.Rights;
 import io.tidewater.table.access.SourceAccess;
 import io.tidewater.table.schema.Attributes;
-import io.tidewater.table.schema.Column;
 import io.tidewater.table.schema.SourceFunction;
 import io.tidewater.table.schema.SourceView;
 import io.tidewater.table.schema.TableSchema;
@@ -116,7 +115,9 @@ public final class MirroredViews {
                 view.heading().namespace(),
                 view.heading().name(),
                 Optional.of(view.oid()),
-                restriction(view, access));
+                restriction(view, access),
+                access.likenesses()
+                        .viewsNamed(view.heading().namespace(), view.heading().name()));
     }
 
     /** The present names of the columns of a table or view, by their numbers at the source. */
@@ -133,6 +134,11 @@ public final class MirroredViews {
             Optional<String> found = nameOf(oid)
                     .flatMap(name -> access.restriction(oid, name.schema(), name.name()))
                     .or(() -> access.relation(oid).flatMap(RelationAccess::restriction))
+                    .or(() -> table(oid)
+                            .flatMap(table -> Rights.Target.of(table).others().stream()
+                                    .flatMap(other ->
+                                            access.relation(other).flatMap(RelationAccess::restriction).stream())
+                                    .findFirst()))
                     .or(() -> inner == null ? table(oid).flatMap(Grants::restriction) : ownRestriction(inner));
             if (found.isPresent()) {
                 return found;
@@ -211,7 +217,7 @@ public final class MirroredViews {
                     columns));
         }
         return table(oid).map(table -> {
-            table.sourceColumns().forEach(column -> columns.put(Column.place(column.id()), column.name()));
+            table.sourceColumns().forEach(column -> columns.put(column.number(), column.name()));
             new Mirrored(table, false).computedColumns().forEach(column -> columns.put(column.id(), column.name()));
             return new Names(new Relation.Name(table.namespace(), table.name()), columns);
         });

@@ -194,7 +194,7 @@ public final class Redefinitions {
         }
         boolean isReplaced = meant.orElseThrow() != oid || record.isDropped(Kind.RELATION, oid);
         for (Column column : table.sourceColumns()) {
-            int number = Column.place(column.id());
+            int number = column.number();
             if (isScanned(read.relation(), column)) {
                 boolean isGone = isReplaced
                         ? !now.columns().contains(ObjectOutline.columnOf(column.name()))
@@ -239,7 +239,7 @@ public final class Redefinitions {
                         .map(SourceView.InputColumn::number)
                         .collect(Collectors.toSet());
         table.sourceColumns().stream()
-                .filter(column -> tested.contains(Column.place(column.id())))
+                .filter(column -> tested.contains(column.number()))
                 .forEach(this::checkType);
         note("a column of table", table.name(), ofVirtualColumns(table, oid, tested::contains), true);
     }

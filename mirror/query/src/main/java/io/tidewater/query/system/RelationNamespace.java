@@ -77,6 +77,7 @@ public final class RelationNamespace {
     private final SourceNames sourceNames;
     private final AwaitedNames awaited;
     private final SchemaOwners schemaOwners;
+    private final ShardDefinitions shards;
     private final Map<String, List<SourceRoutine>> routines;
     private final Collations collations;
     private final SourceServer server;
@@ -278,6 +279,7 @@ public final class RelationNamespace {
         }
 
         private SourceView inForce(SourceView view) {
+            namespace.shards.requireAlike(view, rights);
             return rights.access()
                     .definitions()
                     .view(view.oid())
@@ -294,9 +296,13 @@ public final class RelationNamespace {
         @Override
         public Optional<SourceDomain> domain(String schema, String name) {
             namespace.schemaOwners.requireOneOwner(schema);
-            return decidesAccess && rights.access().exists()
+            boolean isNewest = decidesAccess && rights.access().exists();
+            Optional<SourceDomain> found = isNewest
                     ? rights.access().definitions().domain(schema, name)
                     : SourceDomain.find(namespace.database, schema, name);
+            found.ifPresent(it ->
+                    namespace.shards.requireAlike(schema, name, it, isNewest ? rights.access() : SourceAccess.NONE));
+            return found;
         }
 
         @Override
@@ -305,6 +311,14 @@ public final class RelationNamespace {
             return Optional.ofNullable(schema)
                     .or(() -> namespace.schemaOf(name, path))
                     .flatMap(found -> namespace.partition(new QualifiedName(found, name)))
+                    .map(partition -> {
+                        if (partition.table().isSharded()) {
+                            throw PgException.unsupported(
+                                    "reading a partition of the shards' table \"%s\" by its own name"
+                                            .formatted(partition.table().name()));
+                        }
+                        return partition;
+                    })
                     .map(partition -> partition.relation(actor.equals(Actor.SESSION) && partition.isOpenTo(rights)));
         }
 
@@ -379,10 +393,25 @@ public final class RelationNamespace {
         }
 
         @Override
+        public List<String> shardsOf(Relation relation) {
+            Mirrored table = relation instanceof Relation.Table ? namespace.mirrored(relation) : null;
+            boolean isOfShards = table != null
+                    ? table.schema().isSharded() && table.isTable()
+                    : relation instanceof Relation.SourceView
+                            && namespace
+                                    .views
+                                    .find(QualifiedName.of(relation))
+                                    .filter(view -> namespace.shards.has(view.oid()))
+                                    .isPresent();
+            return isOfShards ? namespace.shards.names() : List.of();
+        }
+
+        @Override
         public Optional<String> tableOid(Relation.Table table) {
             return Optional.ofNullable(namespace.mirrored(table))
                     .filter(_ -> !isOwn(table))
                     .filter(found -> found.isTable() && !rights.goesBySource(Rights.Target.of(found.schema())))
+                    .filter(found -> !(found.isPartitioned() && found.schema().isSharded()))
                     .map(found -> found.isPartitioned()
                             ? MirroredPartition.oidOfRow(found.schema(), namespace.partitions())
                             : Long.toString(CatalogRows.Part.TABLE.oid(found.schema())))
@@ -430,6 +459,7 @@ public final class RelationNamespace {
         this.tables = tables;
         this.database = database;
         views = new MirroredViews(tables, database);
+        shards = new ShardDefinitions(tables, database, views);
         schemaOwners = new SchemaOwners(tables, views.all(), database);
         functions = new MirroredFunctions(tables, database, views, schemaOwners);
         typeRows = Suppliers.memoize(() ->
@@ -461,6 +491,10 @@ public final class RelationNamespace {
 
     public OwnViews own() {
         return own;
+    }
+
+    ShardDefinitions shards() {
+        return shards;
     }
 
     public MirroredViews views() {

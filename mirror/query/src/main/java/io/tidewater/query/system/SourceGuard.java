@@ -1,5 +1,8 @@
 package io.tidewater.query.system;
 
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.ImmutableMap;
 import io.tidewater.dialect.Actor;
 import io.tidewater.dialect.Relation;
 import io.tidewater.dialect.RowSecurity;
@@ -11,6 +14,8 @@ import io.tidewater.table.access.Rights;
 import io.tidewater.table.access.RoleRights;
 import io.tidewater.table.access.SourceAccess;
 import io.tidewater.table.schema.SourceView;
+import io.tidewater.table.schema.TableSchema;
+import io.tidewater.table.shard.Shards;
 import io.tidewater.table.source.SourceScope;
 import java.util.List;
 import java.util.Map;
@@ -56,6 +61,12 @@ record SourceGuard(RelationNamespace namespace, Rights rights) {
 
     /** A user without a role may call what everybody may. */
     void requireExecute(long oid, String name, Actor caller) {
+        List<Long> others = namespace.shards().requireAlike(oid, name, rights);
+        requireExecuteOfOne(oid, name, caller);
+        others.forEach(other -> requireExecuteOfOne(other, name, caller));
+    }
+
+    private void requireExecuteOfOne(long oid, String name, Actor caller) {
         Optional<SourceAccess.Function> function = rights.access().function(oid);
         if (rights.grants().owner() && (function.isEmpty() || caller.equals(Actor.SESSION))) {
             return;
@@ -110,7 +121,7 @@ record SourceGuard(RelationNamespace namespace, Rights rights) {
     /** A user with grants here has no role at a source that its own does not reach. One that is as at the source has no rights there. */
     private Optional<RoleRights> roleOf(Actor actor, int source) {
         return actor instanceof Actor.Role other
-                ? rights.access().role(other.oid())
+                ? rights.access().roleInEachShard(other.oid())
                 : rights.role()
                         .filter(own ->
                                 rights.grants().asSource() || own.at(source).isPresent());
@@ -133,9 +144,23 @@ record SourceGuard(RelationNamespace namespace, Rights rights) {
     }
 
     Set<String> closedColumns(Relation relation, Actor actor) {
-        Guarded guarded = guarded(relation).orElse(null);
-        RoleRights reader = guarded == null ? null : reader(guarded, actor).orElse(null);
-        if (guarded == null || reader == null) {
+        return guarded(relation).stream()
+                .flatMap(guarded -> inEachShard(guarded).stream())
+                .flatMap(part -> closedColumns(relation, part, actor).stream())
+                .collect(Collectors.toUnmodifiableSet());
+    }
+
+    private List<Guarded> inEachShard(Guarded guarded) {
+        return guarded.target().others().isEmpty()
+                ? List.of(guarded)
+                : rights.inEachShard(guarded.target()).stream()
+                        .map(part -> new Guarded(guarded.what(), part, rights.ruleOf(part)))
+                        .toList();
+    }
+
+    private Set<String> closedColumns(Relation relation, Guarded guarded, Actor actor) {
+        RoleRights reader = reader(guarded, actor).orElse(null);
+        if (reader == null) {
             return Set.of();
         }
         RelationAccess access = guarded.access().orElseThrow();
@@ -144,28 +169,56 @@ record SourceGuard(RelationNamespace namespace, Rights rights) {
         }
         return reader.mayReadWhole(access)
                 ? Set.of()
-                : namespace.views().columnNames(guarded.target().oid().orElseThrow()).entrySet().stream()
+                : columnNames(relation, guarded.target().oid().orElseThrow()).entrySet().stream()
                         .filter(column -> !reader.mayReadColumn(access, column.getKey()))
                         .map(Map.Entry::getValue)
                         .collect(Collectors.toUnmodifiableSet());
     }
 
+    /** By their numbers in the shard or source of that oid. */
+    private Map<Integer, String> columnNames(Relation relation, long oid) {
+        long first = guarded(relation).orElseThrow().target().oid().orElseThrow();
+        Map<Integer, String> names = namespace.views().columnNames(first);
+        Optional<TableSchema> table = namespace.views().table(first).filter(_ -> oid != first);
+        if (table.isEmpty()) {
+            return names;
+        }
+        // The number of a generated column is not kept for other shards, so it gets one that no privilege names.
+        return names.entrySet().stream()
+                .collect(Collectors.toMap(
+                        it -> table.get()
+                                .column(it.getValue())
+                                .map(column -> Shards.number(column, oid))
+                                .orElse(-it.getKey()),
+                        Map.Entry::getValue));
+    }
+
     Optional<RowSecurity> rowSecurity(Relation.Table table, Actor actor) {
         return guarded(table)
-                .flatMap(guarded -> reader(guarded, actor)
-                        .flatMap(reader -> reader.policies(guarded.access().orElseThrow())
-                                .map(policies -> new RowSecurity(
-                                        new Actor.Role(
-                                                reader.at(SourceScope.ofOid(guarded.target()
-                                                                .oid()
-                                                                .orElseThrow()))
-                                                        .orElse(reader)
-                                                        .role()
-                                                        .oid(),
-                                                reader.role().name()),
-                                        policies.stream()
-                                                .map(policy -> bind(policy, table, guarded))
-                                                .toList()))));
+                .flatMap(guarded -> guarded.target().others().isEmpty()
+                        ? rowSecurity(table, guarded, actor)
+                        : ShardPolicies.united(inEachShard(guarded).stream()
+                                .collect(ImmutableMap.toImmutableMap(
+                                        part -> namespace
+                                                .shards()
+                                                .nameOf(part.target().oid().orElseThrow()),
+                                        part -> rowSecurity(table, part, actor)))));
+    }
+
+    private Optional<RowSecurity> rowSecurity(Relation.Table table, Guarded guarded, Actor actor) {
+        return reader(guarded, actor)
+                .flatMap(reader -> reader.policies(guarded.access().orElseThrow())
+                        .map(policies -> new RowSecurity(
+                                new Actor.Role(
+                                        reader.at(SourceScope.ofOid(
+                                                        guarded.target().oid().orElseThrow()))
+                                                .orElse(reader)
+                                                .role()
+                                                .oid(),
+                                        reader.role().name()),
+                                policies.stream()
+                                        .map(policy -> bind(policy, table))
+                                        .toList())));
     }
 
     /** @param qualified whether the statement has named the schema. If not, the search path would have passed over it. */
@@ -192,7 +245,7 @@ record SourceGuard(RelationNamespace namespace, Rights rights) {
             }
             case Actor.Role role -> {
                 Optional<RoleRights> known =
-                        guarded.access().flatMap(_ -> rights.access().role(role.oid()));
+                        guarded.access().flatMap(_ -> rights.access().roleInEachShard(role.oid()));
                 boolean mayGoWithout =
                         rights.grants().owner() || !rights.access().exists();
                 if (known.isEmpty() && (!mayGoWithout || hasRowSecurity(guarded))) {
@@ -207,11 +260,14 @@ record SourceGuard(RelationNamespace namespace, Rights rights) {
         return rights.restriction(guarded.target()).equals(Optional.of("row security"));
     }
 
-    private RowSecurity.Policy bind(RelationAccess.Policy policy, Relation.Table table, Guarded guarded) {
+    private RowSecurity.Policy bind(RelationAccess.Policy policy, Relation.Table table) {
+        TableSchema schema = requireNonNull(namespace.mirrored(table)).schema();
         String what = "policy \"%s\" of table \"%s\"".formatted(policy.name(), table.name());
         Function<String, PgException> refusal = reason -> new PgException(
                 SqlState.FEATURE_NOT_SUPPORTED, "%s cannot be applied here: %s".formatted(what, reason));
-        SourceView.Definition condition = policy.condition().orElseThrow(() -> Denials.unknown("the new " + what));
+        SourceView.Definition condition = policy.condition()
+                .map(it -> schema.isSharded() ? namespace.shards().inFirstTerms(it, rights.access()) : it)
+                .orElseThrow(() -> Denials.unknown("the new " + what));
         condition.ownRoutine().ifPresent(routine -> {
             throw refusal.apply("it uses the source's own " + routine);
         });
@@ -229,7 +285,7 @@ record SourceGuard(RelationNamespace namespace, Rights rights) {
         int own = read.stream()
                 .map(SourceView.Input::oid)
                 .toList()
-                .indexOf(guarded.target().oid().orElseThrow());
+                .indexOf(SourceView.oidOf(schema).orElseThrow());
         return new RowSecurity.Policy(
                 policy.name(), policy.permissive(), text, inputs.get(own), inputs, condition.calls());
     }

@@ -128,7 +128,9 @@ public final class StatusRows {
                 .with(
                         "included",
                         index.definition().heldColumns(table).stream()
-                                .filter(column -> column.id() != columnId && column.id() != TableSchema.ROW_ID.id())
+                                .filter(column -> column.id() != columnId
+                                        && column.id() != TableSchema.ROW_ID.id()
+                                        && !column.isUnshared())
                                 .map(Column::name)
                                 .toList())
                 .with("origin", Ascii.toLowerCase(index.definition().origin().name()))

@@ -136,7 +136,7 @@ final class ViewDependencies {
     /** The source does not tell. A needless dependency only moves the view to the end of a dump. */
     private static boolean mayGroupByKey(SourceView view, SourceView.Input input, TableSchema table) {
         List<Integer> used = usedColumns(input);
-        return !table.hasRowId()
+        return table.hasSourceKey()
                 && table.keyColumnIds().stream().allMatch(id -> used.contains(Column.place(id)))
                 && view.definition()
                         .flatMap(SourceView.Definition::query)

@@ -20,6 +20,7 @@ import io.tidewater.table.schema.Attributes;
 import io.tidewater.table.schema.Column;
 import io.tidewater.table.schema.MaterializedViews;
 import io.tidewater.table.schema.TableSchema;
+import io.tidewater.table.shard.ShardTable;
 import io.tidewater.table.source.SourceMark;
 import io.tidewater.table.source.SourceScope;
 import io.tidewater.table.source.Stretch;
@@ -31,7 +32,9 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 
 /**
  * Reads the mirror from the store at the position of any one commit, for {@code verify}. Open it <em>before</em> taking
@@ -44,7 +47,8 @@ public final class ExactReader {
 
     private final Environment environment;
     private final Chain metalog;
-    private final LostTables lostTables;
+    private final ObjectStore store;
+    private final UUID mirror;
     private final Storage storage;
     private final DeleteVectors vectors;
     private final int readers;
@@ -67,7 +71,8 @@ public final class ExactReader {
         this.environment = environment;
         // They wait for the store far more than they compute.
         readers = Math.max(Runtime.getRuntime().availableProcessors(), (int) (cacheBytes / BYTES_PER_READER));
-        lostTables = new LostTables(environment, store);
+        this.store = store;
+        this.mirror = mirror;
         metalog = Metalog.chain(store, environment, mirror);
         storage = new Storage(store, environment, cacheBytes, cacheBytes, null);
         vectors = new DeleteVectors(environment, store, cacheBytes / DELETES_SHARE_OF_MEMORY);
@@ -148,6 +153,15 @@ public final class ExactReader {
                 .map(it -> List.of(new SourceMark(it, asked.value(), 0, 0)))
                 .orElse(end.sources());
         var watermark = new Watermark(position, end.commitTimeMicros(), 0, marks);
+        Optional<SourceScope> shard = source.flatMap(
+                        it -> SourceMark.among(history.end(history.headBatch()).sources(), it.number()))
+                .map(SourceMark::source)
+                .filter(SourceScope::isShard);
+        if (shard.isPresent()) {
+            Snapshot united =
+                    history.snapshot(new TableCaches(storage, vectors), batch, watermark, schemas.withPartialCopies());
+            return Optional.of(new ShardSnapshot(united, shard.get(), view));
+        }
         schemas = source.isPresent() && !marks.isEmpty() ? schemas.of(source.get()) : schemas;
         return Optional.of(history.snapshot(new TableCaches(storage, vectors), batch, watermark, view.apply(schemas)));
     }
@@ -157,9 +171,39 @@ public final class ExactReader {
         return history.newestDatabase();
     }
 
-    /** It outlasts this reader. */
-    public LostTables lostTables() {
-        return lostTables;
+    /** For a reader of all sources, at the last batch that it has read. */
+    Snapshot newestWithPartialCopies() {
+        return withPartialCopiesAt(history.end(history.headBatch()).position());
+    }
+
+    Schemas newestSchemas() {
+        Schemas schemas = history.compactedSchemas();
+        for (History.Batch next : history.batches().values()) {
+            schemas = schemas.after(next.span().schemaChanges());
+        }
+        return schemas;
+    }
+
+    /** Gives the ids of the tables that have lost a file, as their source knows them. It outlasts this reader. */
+    public Supplier<List<Integer>> lostTables() {
+        return new LostOfSource(
+                environment, store, mirror, source.map(SourceScope::number).orElse(0));
+    }
+
+    private record LostOfSource(Environment environment, ObjectStore store, UUID mirror, int source)
+            implements Supplier<List<Integer>> {
+        @Override
+        public List<Integer> get() {
+            List<Integer> lost = new LostTables(environment, store).stillLost();
+            if (lost.stream().noneMatch(SourceScope::isUnited)) {
+                return lost;
+            }
+            Stream<Integer> members =
+                    ShardTable.all(new ExactReader(environment, store, mirror, 0).newestDatabase()).stream()
+                            .filter(member -> member.shard() == source && lost.contains(member.table()))
+                            .map(member -> member.own().id());
+            return Stream.concat(lost.stream(), members).toList();
+        }
     }
 
     /** Of all rows and columns of one of the snapshot's tables. */

@@ -25,6 +25,7 @@ import io.tidewater.table.schema.SkippedPositions;
 import io.tidewater.table.schema.TableSchema;
 import io.tidewater.table.schema.TimeBreak;
 import io.tidewater.table.schema.Value;
+import io.tidewater.table.shard.Shards;
 import io.tidewater.table.state.Exactness;
 import io.tidewater.table.state.Feed;
 import io.tidewater.table.state.FeedGaps;
@@ -164,6 +165,7 @@ public final class FeedChecks {
     static void requireExact(
             TableParts parts, Feed feed, ScanRequest request, TableView view, Cancellation cancellation) {
         TableSchema table = parts.table().schema();
+        requireOfOneSlot(table, request);
         List<Column> used = table.columns().stream()
                 .filter(column -> request.uses(column.id()))
                 .filter(column -> !feed.past().inherited().isEmpty()
@@ -188,6 +190,21 @@ public final class FeedChecks {
                         requireExact(exactness, group, others, doubted);
                     }
                 }
+            }
+        }
+    }
+
+    /** @param request bounded by the feed's oldest position */
+    private static void requireOfOneSlot(TableSchema table, ScanRequest request) {
+        for (Column column : table.isSharded() ? table.columns() : List.<Column>of()) {
+            long since = Shards.feedSince(column);
+            if (since > 0
+                    && request.uses(column.id())
+                    && startsAfter(request.filter(), ChangeColumns.POSITION) < since - 1) {
+                throw new ReadException(
+                        ReadException.Reason.INEXACT,
+                        "before position %d, the feed of \"%s\" lacks a shard's values of column \"%s\". Leave that out, or read the table again and go on from that read's position"
+                                .formatted(since, table.name(), column.name()));
             }
         }
     }

@@ -32,7 +32,6 @@ import io.tidewater.table.metalog.TableSteps;
 import io.tidewater.table.metalog.Watermark;
 import io.tidewater.table.parquet.DataFile;
 import io.tidewater.table.schema.Attributes;
-import io.tidewater.table.schema.MaterializedViews;
 import io.tidewater.table.schema.MissedChanges;
 import io.tidewater.table.schema.Refill;
 import io.tidewater.table.schema.TableSchema;
@@ -306,14 +305,7 @@ public final class MirrorSnapshot implements Snapshot, TablesAtBatch {
             return parts(request.tableId());
         }
         TableSchema table = whole.contains(request.tableId()) ? schemas.table(request.tableId()) : checked(request);
-        if (schemas.copying().contains(table.id())) {
-            throw new ReadException(
-                    ReadException.Reason.INCOMPLETE,
-                    "%s \"%s\" is still being copied from the source"
-                            .formatted(
-                                    MaterializedViews.isOne(table.attributes()) ? "materialized view" : "table",
-                                    table.name()));
-        }
+        schemas.requireOpen(table);
         caches.of(table.id()).noteQuery();
         return request.feed() ? listFeed(request, cancellation) : parts(table.id());
     }

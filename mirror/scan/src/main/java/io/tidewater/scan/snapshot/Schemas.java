@@ -10,6 +10,7 @@ import io.tidewater.table.schema.Column;
 import io.tidewater.table.schema.MaterializedViews;
 import io.tidewater.table.schema.Refill;
 import io.tidewater.table.schema.TableSchema;
+import io.tidewater.table.shard.Shards;
 import io.tidewater.table.source.SourceAttributes;
 import io.tidewater.table.source.SourceScope;
 import io.tidewater.table.source.TableRenaming;
@@ -28,7 +29,7 @@ import java.util.TreeSet;
  */
 public record Schemas(
         SortedMap<Integer, TableSchema> byId, List<TableSchema> list, Set<Integer> copying, Attributes database) {
-    private Schemas(SortedMap<Integer, TableSchema> byId, Set<Integer> copying, Attributes database) {
+    Schemas(SortedMap<Integer, TableSchema> byId, Set<Integer> copying, Attributes database) {
         this(byId, List.copyOf(byId.values()), copying, database);
     }
 
@@ -97,6 +98,9 @@ public record Schemas(
                     ReadException.Reason.INCOMPLETE,
                     "materialized view \"%s\" has not been populated".formatted(table.name()));
         }
+        Shards.obstacle(table, request.filter()).ifPresent(reason -> {
+            throw new ReadException(ReadException.Reason.INCOMPLETE, reason);
+        });
         // Unverified rows may have changed without an entry.
         if ((request.feed() && !Gap.unverified(table).isEmpty())
                 || !Gap.of(table).stream().allMatch(gap -> gap.isMissedBy(request.filter(), table))) {
@@ -117,6 +121,17 @@ public record Schemas(
             }
         }
         return table;
+    }
+
+    void requireOpen(TableSchema table) {
+        if (copying.contains(table.id())) {
+            throw new ReadException(
+                    ReadException.Reason.INCOMPLETE,
+                    "%s \"%s\" is still being copied from the source"
+                            .formatted(
+                                    MaterializedViews.isOne(table.attributes()) ? "materialized view" : "table",
+                                    table.name()));
+        }
     }
 
     TableSchema table(int id) {

@@ -2,6 +2,8 @@ package io.tidewater.table.access;
 
 import io.tidewater.table.schema.SourceView;
 import io.tidewater.table.schema.TableSchema;
+import io.tidewater.table.shard.Shards;
+import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
 
@@ -39,15 +41,22 @@ public record Rights(Grants grants, SourceAccess access, Optional<RoleRights> ro
      *
      * @param id what grants know it by
      * @param restriction one that is on it or behind it, whatever the record says of it
+     * @param others its oids in further shards, each of which must allow a read too
      */
-    public record Target(int id, String schema, String name, Optional<Long> oid, Optional<String> restriction) {
+    public record Target(
+            int id, String schema, String name, Optional<Long> oid, Optional<String> restriction, List<Long> others) {
+        public Target(int id, String schema, String name, Optional<Long> oid, Optional<String> restriction) {
+            this(id, schema, name, oid, restriction, List.of());
+        }
+
         public static Target of(TableSchema table) {
             return new Target(
                     Grants.firstId(table),
                     table.namespace(),
                     table.name(),
                     SourceView.oidOf(table),
-                    Grants.restriction(table));
+                    Grants.restriction(table),
+                    Shards.oids(table).stream().skip(1).toList());
         }
     }
 
@@ -113,7 +122,25 @@ public record Rights(Grants grants, SourceAccess access, Optional<RoleRights> ro
         return allows(Target.of(table), use);
     }
 
+    /** What it is in each shard. A restriction in one makes the privileges of all count. */
+    public List<Target> inEachShard(Target target) {
+        return target.others.isEmpty()
+                ? List.of(target)
+                : Stream.concat(target.oid.stream(), target.others.stream())
+                        .map(oid -> new Target(
+                                target.id, target.schema, target.name, Optional.of(oid), restriction(target)))
+                        .toList();
+    }
+
     public Optional<Denial> denial(Target target, Use use) {
+        return target.others.isEmpty() || grants.owner()
+                ? denialOfOne(target, use)
+                : inEachShard(target).stream()
+                        .flatMap(part -> denialOfOne(part, use).stream())
+                        .findFirst();
+    }
+
+    private Optional<Denial> denialOfOne(Target target, Use use) {
         if (grants.owner()) {
             return Optional.empty();
         } else if (use == Use.HISTORY) {
@@ -166,7 +193,10 @@ public record Rights(Grants grants, SourceAccess access, Optional<RoleRights> ro
     public Optional<String> restriction(Target target) {
         return target.oid()
                 .flatMap(oid -> access.restriction(oid, target.schema(), target.name()))
-                .or(target::restriction);
+                .or(target::restriction)
+                .or(() -> target.others.stream()
+                        .flatMap(oid -> access.relation(oid).flatMap(RelationAccess::restriction).stream())
+                        .findFirst());
     }
 
     /** Whether it may be named in a statement. Grants here take no notice of the source's schemas. */
@@ -174,7 +204,9 @@ public record Rights(Grants grants, SourceAccess access, Optional<RoleRights> ro
         return !grants.asSource()
                 || isUnrestricted(target)
                 || role.isEmpty()
-                || ruleOf(target).stream().allMatch(relation -> role.get().mayUseSchema(relation.schema()));
+                || inEachShard(target).stream()
+                        .flatMap(part -> ruleOf(part).stream())
+                        .allMatch(relation -> role.get().mayUseSchema(relation.schema()));
     }
 
     private String recordedSchemaOf(Target target) {

@@ -7,10 +7,13 @@ import com.google.common.collect.ImmutableListMultimap;
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
 import com.google.common.hash.Hashing;
 import io.tidewater.base.Json;
 import io.tidewater.table.schema.Attributes;
 import io.tidewater.table.schema.SourceRole;
+import io.tidewater.table.shard.Likeness;
+import io.tidewater.table.shard.Likenesses;
 import io.tidewater.table.source.SourceScope;
 import java.util.Collection;
 import java.util.HashMap;
@@ -20,6 +23,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -116,6 +120,7 @@ public final class SourceAccess {
     private final Supplier<Map<RoleName, Role>> rolesByName;
     private final Supplier<Map<Long, Schema>> schemas;
     private final Supplier<Map<Long, BuiltIn>> builtIns;
+    private final Supplier<Likenesses> likenesses;
     private final Map<Long, Optional<RelationAccess>> relations = new ConcurrentHashMap<>();
     private final Map<Kind, Outlines> outlines = new ConcurrentHashMap<>();
     private final Map<Long, RoleRights> rights = new ConcurrentHashMap<>();
@@ -137,6 +142,7 @@ public final class SourceAccess {
                 roles.get().values(), role -> new RoleName(SourceScope.ofOid(role.oid()), role.name())));
         schemas = Suppliers.memoize(() -> all(Kind.SCHEMA, Schema.class));
         builtIns = Suppliers.memoize(() -> all(Kind.BUILT_IN, BuiltIn.class));
+        likenesses = Suppliers.memoize(() -> new Likenesses(entries.topic(Likeness.TOPIC)));
     }
 
     public static SourceAccess of(Attributes database) {
@@ -185,6 +191,22 @@ public final class SourceAccess {
                 : lapsed.computeIfAbsent(sources, _ -> new SourceAccess(entries, definitions, sources));
     }
 
+    public Likenesses likenesses() {
+        return likenesses.get();
+    }
+
+    /** As the owner of a view or a function that all shards have alike, a role stands for its namesake in each. */
+    public Optional<RoleRights> roleInEachShard(long oid) {
+        Set<Integer> shards = furtherSources.stream()
+                .filter(SourceScope::isShard)
+                .map(SourceScope::number)
+                .collect(Collectors.toSet());
+        int source = SourceScope.ofOid(oid);
+        return shards.isEmpty() || (source != 0 && !shards.contains(source))
+                ? role(oid)
+                : role(oid).map(role -> role.reaching(Sets.union(shards, Set.of(0))));
+    }
+
     public List<SourceScope> furtherSources() {
         return furtherSources;
     }
@@ -192,7 +214,7 @@ public final class SourceAccess {
     /** @param listed the topic {@link #SOURCES} */
     public static List<SourceScope> furtherSources(Attributes listed) {
         return listed.values().entrySet().stream()
-                .map(entry -> new SourceScope(Integer.parseInt(entry.getKey()), entry.getValue()))
+                .map(entry -> SourceScope.labelled(Integer.parseInt(entry.getKey()), entry.getValue()))
                 .toList();
     }
 

@@ -113,7 +113,9 @@ public record MetalogEntry(
     /** The source of this name, which is empty for the first. */
     public Optional<SourceScope> source(String name) {
         return name.isEmpty()
-                ? Optional.of(SourceScope.FIRST)
+                ? Optional.of(SourceMark.among(head.sources(), 0)
+                        .map(SourceMark::source)
+                        .orElse(SourceScope.FIRST))
                 : head.sources().stream()
                         .map(SourceMark::source)
                         .filter(it -> it.name().equals(name))

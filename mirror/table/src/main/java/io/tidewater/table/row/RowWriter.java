@@ -46,6 +46,17 @@ public final class RowWriter {
         return this;
     }
 
+    /** Takes all of another row, which has so many columns, as the first of this one. */
+    public RowWriter addRow(byte[] row, int offset, int rowLength, int columnCount) {
+        int bitmapBytes = (columnCount + 7) >>> 3;
+        reserve(rowLength);
+        System.arraycopy(row, offset, buffer, 0, bitmapBytes);
+        System.arraycopy(row, offset + bitmapBytes, buffer, length, rowLength - bitmapBytes);
+        length += rowLength - bitmapBytes;
+        column = columnCount;
+        return this;
+    }
+
     public RowWriter add(@Nullable Value value) {
         return switch (value) {
             case null -> addNull();

@@ -21,6 +21,21 @@ public record Column(
         return id % ID_STEP;
     }
 
+    /** The attribute with the {@link #number} of a column of several shards, whose ids are the mirror's own. */
+    public static final String NUMBER = "number";
+
+    /** The attribute of a column that is stored for some shards, and cannot be read. */
+    public static final String UNSHARED = "unshared";
+
+    /** What the source's catalog knows it by. Of several shards, the first decides. */
+    public int number() {
+        return attributes.get(NUMBER).map(Integer::valueOf).orElse(place(id));
+    }
+
+    public boolean isUnshared() {
+        return attributes.get(UNSHARED).isPresent();
+    }
+
     public Column(int id, String name, ColumnType type, boolean nullable) {
         this(id, name, type, nullable, Optional.empty());
     }

@@ -24,6 +24,10 @@ public record TableSchema(
     public static final Column ROW_ID =
             new Column(2_000_000_000, "_row_id", ColumnType.of(ColumnType.Kind.BIGINT), false);
 
+    /** The last column of a table that unites those of several shards, and the last of its key. It names a row's shard. */
+    public static final Column SHARD =
+            new Column(Column.ID_STEP - 1, "_shard", ColumnType.of(ColumnType.Kind.TEXT), false);
+
     public TableSchema {
         columns = List.copyOf(columns);
         keyColumnIds = List.copyOf(keyColumnIds);
@@ -67,11 +71,29 @@ public record TableSchema(
     }
 
     public boolean hasRowId() {
-        return keyColumnIds.size() == 1 && keyColumnIds.getFirst() == ROW_ID.id();
+        return !keyColumnIds.isEmpty() && keyColumnIds.getFirst() == ROW_ID.id();
     }
 
-    /** The columns that the table has in the source. */
+    public boolean isSharded() {
+        return !keyColumnIds.isEmpty() && keyColumnIds.getLast() == SHARD.id();
+    }
+
+    /** Whether the source has a key that no two of these rows share. */
+    public boolean hasSourceKey() {
+        return !hasRowId() && !isSharded();
+    }
+
+    public TableSchema with(int newVersion, Attributes newAttributes) {
+        return new TableSchema(id, newVersion, namespace, name, columns, keyColumnIds, newAttributes);
+    }
+
+    /** The columns that the table has in the source, or alike in all shards. */
     public List<Column> sourceColumns() {
+        if (isSharded()) {
+            return columns.stream()
+                    .filter(it -> it.id() < SHARD.id() && !it.isUnshared())
+                    .toList();
+        }
         return hasRowId() ? columns.subList(0, columns.size() - 1) : columns;
     }
 

@@ -22,6 +22,8 @@ import java.util.stream.Stream;
 /** Gives a further source's views, functions, policies and types the mirror's names and oids. */
 record DefinitionRenaming(SourceScope source, SqlNames names) {
     private static final String SEARCH_PATH = "search_path";
+    private static final String DOUBT =
+            "it has a word that begins as its source's name does, and may be a schema or an alias there";
 
     SourceView view(SourceView view) {
         SourceView.Heading heading = view.heading();
@@ -58,9 +60,12 @@ record DefinitionRenaming(SourceScope source, SqlNames names) {
                                 .map(input -> names.asksCatalog(input.name())),
                         Stream.concat(text.query().stream(), attached).flatMap(sql -> names.obstacle(sql).stream()))
                 .findFirst();
+        Optional<String> query = text.query()
+                .filter(_ -> obstacle.isEmpty())
+                .flatMap(sql -> names.inText(sql, outer, relations, printed));
         return new SourceView.Definition(
-                text.query().filter(_ -> obstacle.isEmpty()).map(sql -> names.inText(sql, outer, relations, printed)),
-                text.omission().or(() -> obstacle),
+                query,
+                text.omission().or(() -> obstacle).or(() -> Optional.of(DOUBT).filter(_ -> query.isEmpty())),
                 each(
                         text.inputs(),
                         input -> new SourceView.Input(

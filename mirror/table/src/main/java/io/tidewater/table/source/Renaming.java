@@ -25,10 +25,12 @@ import io.tidewater.table.schema.SourceType;
 import io.tidewater.table.schema.SourceView;
 import io.tidewater.table.schema.TablePartition;
 import io.tidewater.table.schema.UnmirroredKinds;
+import io.tidewater.table.shard.Likeness;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
@@ -38,6 +40,9 @@ import java.util.stream.Stream;
  * and any other stays out. One thread calls it, from one resume of the source to the next.
  */
 public final class Renaming {
+    private static final Set<String> OF_EVERY_SOURCE = Set.of(
+            SourceAccess.TOPIC, LostLog.TOPIC, "collations", "superseded", Description.TOPIC, SkippedPositions.TOPIC);
+
     private final SourceScope source;
     private final SqlNames names;
     private Attributes own = Attributes.NONE;
@@ -55,7 +60,7 @@ public final class Renaming {
         own = change.applyTo(own);
         if (change.removed().isEmpty()) {
             Map<String, String> all = renamed(own.values());
-            put(all, SourceAccess.TOPIC + "." + SourceAccess.SOURCES + "." + source.number(), source.name());
+            put(all, SourceAccess.TOPIC + "." + SourceAccess.SOURCES + "." + source.number(), source.label());
             return SourceAttributes.replacingAllOf(source.number(), Attributes.of(all));
         }
         Map<String, String> gone = new HashMap<>();
@@ -79,6 +84,9 @@ public final class Renaming {
     private Optional<Map.Entry<String, String>> entry(String name, String value) {
         String topic = head(name);
         String key = tail(name);
+        if (source.isShard() && !OF_EVERY_SOURCE.contains(topic)) {
+            return ofShard(topic, key, value);
+        }
         return switch (topic) {
             case SourceView.TOPIC -> named(topic, oid(key), one(value, SourceView.class, definitions::view));
             case SourceFunction.TOPIC ->
@@ -120,6 +128,26 @@ public final class Renaming {
                                 .flatMap(settings -> Stream.ofNullable(settings.get(Convention.SEARCH_PATH.setting())))
                                 .findFirst())
                         .map(path -> Map.entry(SourceAttributes.fact(source.number(), SourceAttributes.PATH), path));
+            default -> Optional.empty();
+        };
+    }
+
+    /** The first shard's definitions stand for all, so of another only what shows a difference is kept. */
+    private Optional<Map.Entry<String, String>> ofShard(String topic, String key, String value) {
+        byte[] json = value.getBytes(UTF_8);
+        return switch (topic) {
+            case SourceType.TOPIC -> named(SourceAttributes.fact(source.number(), topic), key, value);
+            case SourceView.TOPIC -> {
+                SourceView view = definitions.view(Json.parse(json, SourceView.class));
+                yield Optional.of(Likeness.of(view).entry(source, topic + "." + key));
+            }
+            case SourceFunction.TOPIC -> {
+                SourceFunction function = definitions.function(Json.parse(json, SourceFunction.class));
+                yield Optional.of(Likeness.of(function).entry(source, topic + "." + key));
+            }
+            case SourceDomain.TOPIC ->
+                Optional.of(
+                        Likeness.of(key, Json.parse(json, SourceDomain.class)).entry(source, topic + "." + key));
             default -> Optional.empty();
         };
     }

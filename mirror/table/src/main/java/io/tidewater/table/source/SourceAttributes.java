@@ -21,7 +21,7 @@ import java.util.stream.Stream;
  */
 public final class SourceAttributes {
     /** Capture writes it, whatever the source. */
-    private static final String TOPIC = "sources";
+    public static final String TOPIC = "sources";
 
     /** Among a further source's facts, its database's search path. */
     public static final String PATH = "search_path";

@@ -33,7 +33,7 @@ public record SourceMark(SourceScope source, long position, long freshAsOfMicros
 
     public void writeTo(ByteOutput out) {
         out.writeVarLong(source.number());
-        out.writeString(source.name());
+        out.writeString(source.label());
         out.writeVarLong(position);
         out.writeZigZag(freshAsOfMicros);
         out.writeVarLong(rows);
@@ -41,6 +41,9 @@ public record SourceMark(SourceScope source, long position, long freshAsOfMicros
 
     public static SourceMark readFrom(ByteInput in) {
         return new SourceMark(
-                new SourceScope(in.readVarInt(), in.readString()), in.readVarLong(), in.readZigZag(), in.readVarLong());
+                SourceScope.labelled(in.readVarInt(), in.readString()),
+                in.readVarLong(),
+                in.readZigZag(),
+                in.readVarLong());
     }
 }

@@ -11,6 +11,8 @@ import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Puts the mirror's names of schemas into a further source's SQL. */
 record SqlNames(SourceScope source) {
@@ -24,8 +26,37 @@ record SqlNames(SourceScope source) {
     /** Within their parentheses, {@code FROM} is followed by a value. */
     private static final Set<String> TAKING_FROM = Set.of("extract", "substring", "trim", "overlay");
 
-    /** Each begins another list. */
-    private static final Set<String> AFTER_FROM = Set.of("select", "by", "into", "limit", "for", "returning", "loop");
+    /** Each begins another list, and is reserved, so that no column has its name. */
+    private static final Set<String> AFTER_FROM =
+            Set.of("select", "order", "group", "into", "limit", "for", "returning");
+
+    /** No relation or type comes right after one of these. */
+    private static final Set<String> BEFORE_VALUES = Set.of(
+            "select",
+            "distinct",
+            "where",
+            "on",
+            "having",
+            "by",
+            "limit",
+            "offset",
+            "and",
+            "or",
+            "not",
+            "case",
+            "when",
+            "then",
+            "else",
+            "between",
+            "like",
+            "ilike",
+            "if",
+            "elsif",
+            "return",
+            "perform");
+
+    /** A relation can follow each, also within parentheses. */
+    private static final Set<String> BEFORE_RELATIONS = Set.of("from", "join", "only", "table", "using", "lateral");
 
     /** A text in which every qualifier is a schema, such as the name of a type. */
     String inType(String name) {
@@ -73,8 +104,9 @@ record SqlNames(SourceScope source) {
      * @param outer the names that the text has from outside, such as those of a function's parameters
      * @param relations those that it is known to read, each as its schema and name
      * @param printed whether the source has printed it, so that those are all
+     * @return empty if that leaves a doubt about a word which the mirror would take for another of the source's schemas
      */
-    String inText(String sql, Set<String> outer, Set<List<String>> relations, boolean printed) {
+    Optional<String> inText(String sql, Set<String> outer, Set<List<String>> relations, boolean printed) {
         List<Token> tokens = Lexer.tokenize(sql);
         Set<String> others = new HashSet<>(outer);
         for (int i = 0; i + 1 < tokens.size(); i++) {
@@ -82,15 +114,56 @@ record SqlNames(SourceScope source) {
                 others.add(tokens.get(i).text());
             }
         }
-        return renamed(
-                sql,
-                tokens,
-                i -> !others.contains(tokens.get(i).text())
-                        || relations.contains(
-                                List.of(tokens.get(i).text(), tokens.get(i + 2).text()))
-                        || namesTypeOrRoutine(tokens, i)
-                        || (!printed && beginsRelation(tokens, i)),
-                Quoting::identifierIfNeeded);
+        IntPredicate isSchema = i -> !others.contains(tokens.get(i).text())
+                || relations.contains(
+                        List.of(tokens.get(i).text(), tokens.get(i + 2).text()))
+                || namesTypeOrRoutine(tokens, i)
+                || (!printed && beginsRelation(tokens, i));
+        boolean isInDoubt = !printed
+                && IntStream.range(0, tokens.size() - 2)
+                        .anyMatch(i -> isQualifier(tokens, i)
+                                && source.schemaAtSource(tokens.get(i).text()).isPresent()
+                                && !isSchema.test(i)
+                                && !beginsValue(tokens, i));
+        return isInDoubt ? Optional.empty() : Optional.of(renamed(sql, tokens, isSchema, Quoting::identifierIfNeeded));
+    }
+
+    /** Whether it is sure to. */
+    private static boolean beginsValue(List<Token> tokens, int i) {
+        int before = pastParentheses(tokens, i);
+        if (tokens.size() > i + 3 && tokens.get(i + 3).kind() == Token.Kind.STRING) {
+            return false;
+        } else if (before < 0) {
+            return true;
+        }
+        Token token = tokens.get(before);
+        if (token.isSymbol(",")) {
+            return !isInFromList(tokens, before);
+        } else if (token.kind() == Token.Kind.SYMBOL) {
+            return !token.isSymbol("::") && !token.isSymbol(")");
+        } else if (token.isKeyword("from")) {
+            return !beginsFromList(tokens, before);
+        }
+        return before < i - 1
+                ? BEFORE_RELATIONS.stream().noneMatch(token::isKeyword)
+                : BEFORE_VALUES.stream().anyMatch(token::isKeyword);
+    }
+
+    /** The token before this one, and before any parentheses that open just ahead of it. */
+    private static int pastParentheses(List<Token> tokens, int i) {
+        int before = i - 1;
+        while (before >= 0 && tokens.get(before).isSymbol("(")) {
+            before--;
+        }
+        return before;
+    }
+
+    private static boolean isQualifier(List<Token> tokens, int i) {
+        return tokens.get(i).isIdentifier() && tokens.get(i + 1).isSymbol(".") && !isField(tokens, i);
+    }
+
+    private static boolean isField(List<Token> tokens, int i) {
+        return i > 0 && tokens.get(i - 1).isSymbol(".");
     }
 
     private static boolean namesTypeOrRoutine(List<Token> tokens, int i) {
@@ -108,10 +181,11 @@ record SqlNames(SourceScope source) {
     }
 
     private static boolean beginsRelation(List<Token> tokens, int i) {
-        return i > 0
-                && (tokens.get(i - 1).isKeyword("join")
-                        || beginsFromList(tokens, i - 1)
-                        || (tokens.get(i - 1).isSymbol(",") && isInFromList(tokens, i - 1)));
+        int before = pastParentheses(tokens, i);
+        return before >= 0
+                && (Stream.of("join", "only", "table").anyMatch(tokens.get(before)::isKeyword)
+                        || beginsFromList(tokens, before)
+                        || (tokens.get(before).isSymbol(",") && isInFromList(tokens, before)));
     }
 
     private static boolean isInFromList(List<Token> tokens, int comma) {
@@ -119,7 +193,9 @@ record SqlNames(SourceScope source) {
             Token token = tokens.get(i);
             if (depth == 0 && beginsFromList(tokens, i)) {
                 return true;
-            } else if (depth == 0 && (token.isSymbol(";") || AFTER_FROM.stream().anyMatch(token::isKeyword))) {
+            } else if (depth == 0
+                    && (token.isSymbol(";")
+                            || (!isField(tokens, i) && AFTER_FROM.stream().anyMatch(token::isKeyword)))) {
                 return false;
             }
             depth += token.isSymbol(")") || token.isSymbol("]")
@@ -146,10 +222,9 @@ record SqlNames(SourceScope source) {
         int copied = 0;
         for (int i = 0; i + 2 < tokens.size(); i++) {
             Token token = tokens.get(i);
-            if (token.isIdentifier()
-                    && tokens.get(i + 1).isSymbol(".")
-                    && (i == 0 || !tokens.get(i - 1).isSymbol("."))
+            if (isQualifier(tokens, i)
                     && !SourceScope.isCatalog(token.text())
+                    && !source.isShard()
                     && isSchema.test(i)) {
                 out.append(sql, copied, token.start()).append(quoting.apply(source.schema(token.text())));
                 copied = token.end();

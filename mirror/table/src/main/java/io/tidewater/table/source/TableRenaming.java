@@ -56,9 +56,13 @@ public final class TableRenaming {
                         restored(table.attributes()));
     }
 
+    public static boolean isCommonCollation(long id) {
+        return COMMON_COLLATIONS.contains(id);
+    }
+
     /** The mirror's id for one of a source's collations. */
     public static long collation(SourceScope source, long id) {
-        return COMMON_COLLATIONS.contains(id) ? id : source.oid(id);
+        return isCommonCollation(id) ? id : source.oid(id);
     }
 
     private Column column(Column column) {

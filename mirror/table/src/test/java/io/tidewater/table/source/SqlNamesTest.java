@@ -2,7 +2,6 @@ package io.tidewater.table.source;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidewater.testkit.KnownBug;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -28,14 +27,26 @@ class SqlNamesTest {
             SELECT x.a FROM json_to_record('{}') x(a public.level)    | SELECT x.a FROM json_to_record('{}') x(a b.level)
             """)
     void renamesSchemasAndNothingElse(String atSource, String inMirror) {
-        assertThat(NAMES.inText(atSource, Set.of("arg"), Set.of(), false)).isEqualTo(inMirror);
+        assertThat(NAMES.inText(atSource, Set.of("arg"), Set.of(), false)).contains(inMirror);
     }
 
-    @Test
-    @KnownBug(value = "The schema is taken for the alias, and then means the source's public", failsWith = "ONLY b_b.t")
-    void renamesASchemaThatIsNamedAsTheSourceAndAnAlias() {
-        assertThat(NAMES.inText("SELECT b.x FROM ONLY b.t b", Set.of(), Set.of(), false))
-                .isEqualTo("SELECT b.x FROM ONLY b_b.t b");
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            SELECT b.x FROM ONLY b.t b                          | SELECT b.x FROM ONLY b_b.t b
+            SELECT b.x FROM ONLY (b.t) b                        | SELECT b.x FROM ONLY (b_b.t) b
+            SELECT f(b.x) FROM ((b.t b JOIN u ON (b.x = 1)))    | SELECT f(b.x) FROM ((b_b.t b JOIN u ON (b.x = 1)))
+            SELECT b.x FROM (TABLE b.t) b ORDER BY 1, b.y       | SELECT b.x FROM (TABLE b_b.t) b ORDER BY 1, b.y
+            SELECT 1 FROM u JOIN v ON v.order = loop, b.t b     | SELECT 1 FROM u JOIN v ON v.order = loop, b_b.t b
+            SELECT b_s.x FROM ONLY b_s.t b_s                    | SELECT b_s.x FROM ONLY b_b_s.t b_s
+            """)
+    void renamesASchemaThatIsNamedAsTheSourceAndAnAlias(String atSource, String inMirror) {
+        assertThat(NAMES.inText(atSource, Set.of(), Set.of(), false)).contains(inMirror);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"DECLARE b b.t%ROWTYPE; BEGIN END", "SELECT b.t '(1)' AS b", "DELETE FROM u USING b.t b"})
+    void refusesSuchAWordWhereItCannotTell(String sql) {
+        assertThat(NAMES.inText(sql, Set.of(), Set.of(), false)).isEmpty();
     }
 
     @Test

@@ -15,6 +15,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.pcollections.TreePMap;
 
@@ -22,6 +24,12 @@ import org.pcollections.TreePMap;
 public final class Traffic {
     private static final int MOST_TABLES = 4;
     private static final int MOST_OPEN = 3;
+    private static final List<ColumnType> SHARED_TYPES = List.of(
+            ColumnType.of(ColumnType.Kind.INTEGER),
+            ColumnType.of(ColumnType.Kind.INTEGER),
+            ColumnType.of(ColumnType.Kind.BIGINT),
+            ColumnType.numeric(18, 2),
+            ColumnType.of(ColumnType.Kind.TEXT));
 
     /** An open transaction with its locks. */
     private static final class Session {
@@ -44,14 +52,18 @@ public final class Traffic {
     private final List<Session> open = new ArrayList<>();
     private final Map<Integer, List<Row>> written = new HashMap<>();
     private final int idsAfter;
+    private final boolean isShard;
     private int lastId;
 
     public Traffic(Source source, RandomGenerator random) {
-        this(source, random, 0);
+        this(source, random, 0, false);
     }
 
-    /** @param idsAfter is added to the id of each table */
-    public Traffic(Source source, RandomGenerator random, int idsAfter) {
+    /** @param idsAfter is added to the id of each table
+     * @param isShard whether to draw names and types from so few that other shards often have the same, and swap or reuse them
+     */
+    public Traffic(Source source, RandomGenerator random, int idsAfter, boolean isShard) {
+        this.isShard = isShard;
         this.idsAfter = idsAfter;
         this.source = source;
         this.random = random;
@@ -96,7 +108,7 @@ public final class Traffic {
             return;
         }
         TableSchema table = values.pick(List.copyOf(session.view.values())).schema();
-        int choice = random.nextInt(300);
+        int choice = random.nextInt(isShard ? 150 : 300);
         if (choice >= 12) {
             if (others(session).noneMatch(other -> other.ownedTables.contains(table.id()))) {
                 write(session, table);
@@ -173,7 +185,52 @@ public final class Traffic {
         session.view = statement.runOn(session.view, 0, 0);
     }
 
+    private String tableName() {
+        Set<String> taken = Stream.concat(
+                        Stream.of(source.tables()), open.stream().map(it -> it.transaction.view()))
+                .flatMap(tables -> tables.values().stream())
+                .map(table -> table.schema().name())
+                .collect(Collectors.toSet());
+        return name("t", taken);
+    }
+
+    private String columnName(List<Column> columns) {
+        return name("c", columns.stream().map(Column::name).collect(Collectors.toSet()));
+    }
+
+    private String name(String prefix, Set<String> taken) {
+        return isShard
+                ? IntStream.iterate(random.nextInt(2), i -> i + 1)
+                        .mapToObj(i -> prefix + i)
+                        .filter(it -> !taken.contains(it))
+                        .findFirst()
+                        .orElseThrow()
+                : prefix + lastId;
+    }
+
+    private ColumnType columnType() {
+        return isShard ? values.pick(SHARED_TYPES) : values.type();
+    }
+
+    private TableSchema newTableOfShard() {
+        List<Column> columns = new ArrayList<>(List.of(
+                new Column(++lastId, "key", random.nextInt(8) == 0 ? columnType() : SHARED_TYPES.getFirst(), false)));
+        for (int others = random.nextInt(1, 4); others > 0; others--) {
+            columns.add(new Column(++lastId, columnName(columns), columnType(), random.nextBoolean()));
+        }
+        return new TableSchema(
+                idsAfter + ++lastId,
+                1,
+                "public",
+                tableName(),
+                columns,
+                List.of(columns.getFirst().id()));
+    }
+
     private TableSchema newTable() {
+        if (isShard) {
+            return newTableOfShard();
+        }
         List<Column> columns = new ArrayList<>();
         for (int keys = random.nextInt(1, 4); keys > 0; keys--) {
             columns.add(new Column(++lastId, "c" + lastId, values.keyType(), false));
@@ -192,18 +249,24 @@ public final class Traffic {
         int index = random.nextInt(columns.size());
         Column old = columns.get(index);
         switch (random.nextInt(6)) {
-            case 0 -> name = "t" + ++lastId;
-            case 1 ->
+            case 0 -> {
+                lastId++;
+                name = tableName();
+            }
+            case 1 -> {
+                lastId++;
                 columns.set(
-                        index, new Column(old.id(), "c" + ++lastId, old.type(), old.nullable(), old.initialDefault()));
+                        index,
+                        new Column(old.id(), columnName(columns), old.type(), old.nullable(), old.initialDefault()));
+            }
             case 2 ->
                 columns.removeIf(column ->
                         column.id() == old.id() && !table.keyColumnIds().contains(old.id()));
             case 3 -> {
-                ColumnType type = values.type();
+                ColumnType type = columnType();
                 columns.add(new Column(
                         ++lastId,
-                        "c" + lastId,
+                        columnName(columns),
                         type,
                         true,
                         random.nextBoolean() ? Optional.of(values.value(type)) : Optional.empty()));

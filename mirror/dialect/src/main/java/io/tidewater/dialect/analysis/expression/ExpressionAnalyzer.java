@@ -166,7 +166,7 @@ public final class ExpressionAnalyzer {
                     case Node.Parameter parameter -> parameter(parameter.index());
                     case Node.Name name -> {
                         SourceCall.refuseAsColumn(this, name);
-                        Expr column = analysis.closed.checked(scope.column(name).value());
+                        Expr column = analysis.closed.checked(column(name).value());
                         if (scope.arguments() == null) {
                             analysis.excluded.check(name, scope.names());
                         }
@@ -257,6 +257,14 @@ public final class ExpressionAnalyzer {
                 : result;
     }
 
+    private NamedValue column(Node.Name name) {
+        try {
+            return scope.column(name);
+        } catch (PgException e) {
+            throw analysis.excluded.explain(name, e);
+        }
+    }
+
     /** The columns of an item in a select list. */
     public List<NamedValue> target(Query.Target target) {
         Node node = target.value();
@@ -267,9 +275,7 @@ public final class ExpressionAnalyzer {
             List<NamedValue> all = qualifier.isEmpty()
                     ? scope.names().columns()
                     : scope.table(qualifier).columns();
-            return analysis.closed.checked(all.stream()
-                    .filter(column -> !analysis.systemColumns.contains(column.value()))
-                    .toList());
+            return analysis.closed.checked(NamedValue.shown(all));
         } else if (node instanceof Node.FieldOf(Node row, String field) && field.equals("*")) {
             return fields(row);
         }
@@ -313,7 +319,7 @@ public final class ExpressionAnalyzer {
                         || !row.type().is(Kind.RECORD)
                         || scope.table(table).scalar()
                 ? fields(row)
-                : scope.table(table).columns();
+                : NamedValue.shown(scope.table(table).columns());
     }
 
     public static List<NamedValue> fields(Expr row) {

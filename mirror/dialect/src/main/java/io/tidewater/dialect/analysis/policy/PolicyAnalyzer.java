@@ -151,7 +151,9 @@ public final class PolicyAnalyzer {
                 .sorted(Comparator.comparing(RowSecurity.Policy::name))
                 .forEach(policy -> (policy.permissive() ? any : all)
                         .add(analysis.readers.inPolicyOf(
-                                table, security.role(), () -> condition(table, policy, columns))));
+                                table,
+                                security.role(),
+                                () -> analysis.shards.limited(policy, condition(table, policy, columns), columns))));
         all.add(
                 any.contains(Core.TRUE)
                         ? Core.TRUE

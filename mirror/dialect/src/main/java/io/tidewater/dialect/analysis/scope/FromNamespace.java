@@ -5,10 +5,12 @@ import io.tidewater.dialect.plan.Expr;
 import io.tidewater.dialect.plan.Slot;
 import io.tidewater.pgsql.PgException;
 import io.tidewater.pgsql.SqlState;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -44,7 +46,12 @@ public record FromNamespace(List<Table> tables, List<NamedValue> columns) {
             if (columns.isEmpty() || (padded && key.isEmpty())) {
                 throw PgException.unsupported("a whole-row reference to \"" + name + "\"");
             }
-            Expr row = Core.row(fields, columns.stream().map(NamedValue::value).toList());
+            int[] shown = IntStream.range(0, columns.size())
+                    .filter(i -> !columns.get(i).hidden())
+                    .toArray();
+            Expr row = Core.row(
+                    Arrays.stream(shown).mapToObj(fields::get).toList(),
+                    Arrays.stream(shown).mapToObj(i -> columns.get(i).value()).toList());
             return padded ? Core.ifPresent(key.getFirst(), row) : row;
         }
     }
