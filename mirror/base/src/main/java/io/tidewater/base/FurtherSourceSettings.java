@@ -52,6 +52,10 @@ public final class FurtherSourceSettings {
         Map<String, String> urls = Maps.filterValues(among(settings), url -> !url.isEmpty());
         List<String> shards = shards(settings);
         checkShards(shards, urls.keySet());
+        if (!shards.isEmpty()
+                && !settings.getOrDefault(Settings.HISTORY_TABLES.name(), "").isEmpty()) {
+            throw new UserError("%s cannot be used with shards.".formatted(Settings.HISTORY_TABLES.name()));
+        }
         Set<String> withSchemas = Sets.filter(urls.keySet(), name -> !shards.contains(name));
         for (String name : Sets.union(urls.keySet(), Set.copyOf(shards))) {
             withSchemas.stream()

@@ -2,7 +2,6 @@ package io.tidewater.query.system;
 
 import static io.tidewater.table.history.HistoryColumns.joined;
 
-import com.google.common.collect.Streams;
 import io.tidewater.dialect.Relation;
 import io.tidewater.dialect.ResultColumn;
 import io.tidewater.dialect.collation.CollationAttributes;
@@ -21,6 +20,7 @@ import io.tidewater.table.schema.Generation;
 import io.tidewater.table.schema.NamingColumn;
 import io.tidewater.table.schema.TableSchema;
 import io.tidewater.table.shard.Shards;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -148,11 +148,11 @@ public record Mirrored(TableSchema schema, ScanRequest.Kind kind) {
 
     List<Relation.Excluded> excludedColumns() {
         if (schema.isSharded()) {
-            return Streams.mapWithIndex(
-                            Shards.unshared(schema).entrySet().stream(),
-                            (column, i) -> new Relation.Excluded(
-                                    Column.ID_STEP + (int) i, column.getKey(), Optional.of(column.getValue())))
-                    .toList();
+            List<Relation.Excluded> unshared = new ArrayList<>();
+            Shards.unshared(schema)
+                    .forEach((name, reason) -> unshared.add(
+                            new Relation.Excluded(Column.ID_STEP + unshared.size(), name, Optional.of(reason))));
+            return unshared;
         }
         return feed()
                 ? List.of()
