@@ -40,6 +40,7 @@ public final class Bill {
     private final AtomicLong workNanos = new AtomicLong();
     private final AtomicLong rows = new AtomicLong();
     private final AtomicLong fetchedBytes = new AtomicLong();
+    private volatile boolean isLarge;
 
     /** Counts what this thread does meanwhile. */
     public <T extends @Nullable Object> T charge(Supplier<T> task) {
@@ -83,6 +84,20 @@ public final class Bill {
         if (payer != null) {
             payer.fetchedBytes.addAndGet(bytes);
         }
+    }
+
+    /** Whether this thread works for a statement that has not proved large. */
+    public static boolean isUrgent() {
+        Bill payer = METER.get().payer;
+        return payer != null && !payer.isLarge;
+    }
+
+    public void noteLarge() {
+        isLarge = true;
+    }
+
+    public long fetchedBytes() {
+        return fetchedBytes.get();
     }
 
     /** For work in another process. */

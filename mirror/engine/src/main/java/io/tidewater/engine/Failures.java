@@ -56,6 +56,13 @@ public final class Failures {
                         "Try again shortly. If it lasts, add query nodes, or raise query.overload_wait to let queries wait.");
     }
 
+    public static PgException cannotEndInTime() {
+        return new PgException(
+                        SqlState.INSUFFICIENT_RESOURCES,
+                        "the query was refused, since it could not end within statement_timeout beside the others that are running")
+                .withHint("Try again later, narrow it, or raise statement_timeout.");
+    }
+
     public static PgException tooManyOpenResults() {
         return new PgException(SqlState.INSUFFICIENT_RESOURCES, "too many large results are waiting for their clients")
                 .withHint("Close cursors that are no longer read.");

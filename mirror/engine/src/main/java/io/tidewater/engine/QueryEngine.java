@@ -7,6 +7,7 @@ import io.tidewater.base.Metrics;
 import io.tidewater.base.Work;
 import io.tidewater.dialect.plan.Slot;
 import io.tidewater.engine.admission.Admission;
+import io.tidewater.engine.admission.FullPools;
 import io.tidewater.engine.admission.MemoryGuard;
 import io.tidewater.engine.admission.RunningQuery;
 import io.tidewater.engine.admission.RunningQuery.Stage;
@@ -96,6 +97,7 @@ public final class QueryEngine implements AutoCloseable {
         metrics.watch("queries_running", admission::running);
         metrics.watch("queries_queued", admission::queued);
         metrics.watch("queries_refused_total", () -> admission.refused() + refusals.sum());
+        metrics.watch("cores_for_large_queries", admission::placesForLarge);
         metrics.watch("heavy_queries_total", heavyRuns::sum);
         metrics.watch(
                 "engine_memory_bytes",
@@ -123,6 +125,11 @@ public final class QueryEngine implements AutoCloseable {
     public PgException refusal() {
         refusals.increment();
         return Failures.overloaded();
+    }
+
+    /** For a connection that has proved to be a pool's. */
+    public FullPools.Member joinPool(String user) {
+        return admission.pools.join(user);
     }
 
     /** Starts the worker ahead of the first query that needs it. */

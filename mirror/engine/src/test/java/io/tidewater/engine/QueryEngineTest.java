@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import io.tidewater.base.Background;
 import io.tidewater.base.Environment;
 import io.tidewater.base.Gauges;
 import io.tidewater.base.Metrics;
@@ -119,6 +120,37 @@ class QueryEngineTest {
 
         end.complete("large");
         assertThat(large).map(CompletableFuture::join).containsOnly("large");
+    }
+
+    @Test
+    void besideDashboardsLargeWorkAndItsHelpersHaveALowPriorityAndEndWithTheirClient() {
+        while (!engine.servesDashboards()) {
+            var _ = engine.inJava(new RunningQuery("portal", () -> {}), () -> "small");
+        }
+        Thread session = Thread.currentThread();
+        var hasGone = new AtomicBoolean();
+        var helper = new CompletableFuture<Boolean>();
+        var query = new RunningQuery("ana", () -> {
+            hasGone.compareAndSet(false, helper.isDone() && session.equals(Thread.currentThread()));
+            if (hasGone.get()) {
+                throw new IllegalStateException("gone");
+            }
+        });
+
+        assertThatThrownBy(() -> engine.inJava(
+                        query,
+                        () -> query.overRows(1, 100_000_000, () -> {
+                            query.allowForStreamed(Integer.MAX_VALUE);
+                            query.helpedBy(Runnable::run).execute(() -> helper.complete(Background.isCurrent()));
+                            while (true) {
+                                query.giveWay();
+                            }
+                        })))
+                .hasMessage("gone");
+
+        assertThat(helper.join()).isTrue();
+        assertThat(query.bill().totals().workNanos()).isPositive();
+        assertThat(metrics.gauges()).containsEntry("queries_running", 0L).containsEntry("queries_queued", 0L);
     }
 
     @Test

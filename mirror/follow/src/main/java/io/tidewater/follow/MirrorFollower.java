@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.base.Ascii;
 import com.google.common.collect.Comparators;
 import com.google.common.util.concurrent.Uninterruptibles;
+import io.tidewater.base.Background;
 import io.tidewater.base.ClusterConfig;
 import io.tidewater.base.ClusterStatus.NodeStatus;
 import io.tidewater.base.Environment;
@@ -137,8 +138,8 @@ public final class MirrorFollower implements Mirror, AutoCloseable {
         // A request costs fewer wake-ups on a thread of its own. The caches and the head check bound how many are under
         // way.
         Environment environment = Environment.onThreads(
-                Executors.newCachedThreadPool(
-                        Thread.ofPlatform().name("store-io-", 0).daemon().factory()),
+                Background.orElse(Executors.newCachedThreadPool(
+                        Thread.ofPlatform().name("store-io-", 0).daemon().factory())),
                 context.environment().cpu());
         var peering = new Peering(
                 port.self(),

@@ -1,5 +1,6 @@
 package io.tidewater.engine.admission;
 
+import io.tidewater.base.OwnCores;
 import io.tidewater.base.Threads;
 import io.tidewater.engine.EngineLimits;
 import io.tidewater.engine.Failures;
@@ -10,6 +11,7 @@ import io.tidewater.engine.result.Outcome;
 import io.tidewater.scan.ReadException;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -30,6 +32,7 @@ public final class Admission implements AutoCloseable {
     private static final int WATCH_MILLIS = 10;
     private static final int MEMORY_WATCH_MILLIS = 50;
     private static final int OVERLOAD_WATCH_MILLIS = 40;
+    private static final int LOAD_WATCH_MILLIS = 250;
     private static final int CORES = Runtime.getRuntime().availableProcessors();
 
     /** Those that leave their place in the quick lane while they wait for the store. Each keeps a connection, and its memory. */
@@ -37,6 +40,9 @@ public final class Admission implements AutoCloseable {
 
     final Scheduler scheduler = new Scheduler(CORES);
     final Overload overload = new Overload(CORES);
+    final Backlog backlog = new Backlog(CORES, System::nanoTime, Scheduler::isBlocked);
+    final RowCosts rowCosts = new RowCosts();
+    public final FullPools pools = new FullPools(System::nanoTime);
     final Semaphore fetching = new Semaphore(MAX_FETCHING);
 
     private final EngineLimits limits;
@@ -65,12 +71,21 @@ public final class Admission implements AutoCloseable {
         watchdog.scheduleWithFixedDelay(
                 () -> working.forEach(RunningQuery::enforce), 0, WATCH_MILLIS, TimeUnit.MILLISECONDS);
         watchdog.scheduleWithFixedDelay(scheduler::tick, 0, WATCH_MILLIS, TimeUnit.MILLISECONDS);
+        watchdog.scheduleWithFixedDelay(backlog::tick, 0, WATCH_MILLIS, TimeUnit.MILLISECONDS);
+        var machine = new OwnCores(Path.of("/proc"));
+        watchdog.scheduleWithFixedDelay(
+                () -> backlog.leaveRoom(machine.load(), servesDashboards()),
+                0,
+                LOAD_WATCH_MILLIS,
+                TimeUnit.MILLISECONDS);
         watchdog.scheduleWithFixedDelay(() -> memory.watch(working), 0, MEMORY_WATCH_MILLIS, TimeUnit.MILLISECONDS);
     }
 
     /** @param processorNanos the time that the node has computed for, which may fall when its worker is replaced */
     @SuppressWarnings("FutureReturnValueIgnored") // It runs until the engine closes.
     public void refuseOverload(Duration longestWait, LongSupplier processorNanos) {
+        watchdog.scheduleWithFixedDelay(
+                () -> pools.pass(longestWait), 0, FullPools.WINDOW.toNanos(), TimeUnit.NANOSECONDS);
         var last = new AtomicLong(processorNanos.getAsLong());
         watchdog.scheduleWithFixedDelay(
                 () -> {
@@ -83,7 +98,11 @@ public final class Admission implements AutoCloseable {
     }
 
     public long refused() {
-        return overload.refused();
+        return overload.refused() + backlog.refused() + pools.refused();
+    }
+
+    public int placesForLarge() {
+        return backlog.places();
     }
 
     /** A turn on a core, for a task that {@linkplain RunningQuery#giveWay gives way}. Null if the task gave that, or ran out of time. */
@@ -211,6 +230,7 @@ public final class Admission implements AutoCloseable {
 
     public int queued() {
         return scheduler.waiting()
+                + backlog.heldBack()
                 + Stream.of(quickGate, largeQuickGate, heavyGate, longGate)
                         .mapToInt(Gate::queueLength)
                         .sum();

@@ -7,6 +7,15 @@ final class Effort {
     /** A query with so much to do would rather wait than be refused. */
     static final long HEAVY_NANOS = 100_000_000;
 
+    /** With so much work a query joins the {@link Backlog}. Less is a middling tenant's panel, or a small one's in cold code. */
+    private static final long LARGE_NANOS = 250_000_000;
+
+    /** The same for one of the shares of a spread query. */
+    private static final long LARGE_SHARE_NANOS = LARGE_NANOS / 4;
+
+    /** How many times too high a guess by rows alone may be. */
+    private static final int GUESS_ERROR = 4;
+
     private static final long NANOS_PER_ROW = 20;
 
     /** Even a query that reads nothing counts towards its tenant's work. */
@@ -14,13 +23,29 @@ final class Effort {
 
     private final AtomicLong usedNanos = new AtomicLong();
     private volatile long expectedNanos;
+    private volatile long leastNanos;
+    private volatile long largeNanos = LARGE_NANOS;
 
     static long nanosFor(long rows) {
         return Math.min(rows, Integer.MAX_VALUE) * NANOS_PER_ROW;
     }
 
-    void expect(long moreNanos) {
-        expectedNanos = usedNanos.get() + moreNanos;
+    void expect(long moreNanos, boolean isKnown) {
+        long used = usedNanos.get();
+        expectedNanos = used + moreNanos;
+        leastNanos = used + (isKnown ? moreNanos : moreNanos / GUESS_ERROR);
+    }
+
+    boolean isLarge() {
+        return Math.max(expectedNanos, usedNanos.get()) >= largeNanos;
+    }
+
+    void noteShare() {
+        largeNanos = LARGE_SHARE_NANOS;
+    }
+
+    long leastRemainingNanos() {
+        return Math.max(0, leastNanos - usedNanos.get());
     }
 
     void add(long nanos) {

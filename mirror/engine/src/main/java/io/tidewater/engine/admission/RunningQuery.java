@@ -1,5 +1,8 @@
 package io.tidewater.engine.admission;
 
+import com.google.common.base.Throwables;
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.tidewater.base.Background;
 import io.tidewater.base.Bill;
 import io.tidewater.base.Delay;
 import io.tidewater.base.Environment;
@@ -13,8 +16,13 @@ import java.lang.management.ThreadMXBean;
 import java.time.Duration;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.function.BooleanSupplier;
@@ -85,6 +93,14 @@ public final class RunningQuery implements Cancellation {
 
     private static final long NO_LIMIT_NANOS = Long.MAX_VALUE / 4;
 
+    /** A query that fetches more is large, however little it computes. */
+    private static final long LARGE_BYTES = 64 << 20;
+
+    /** The time of a run over fewer rows says more about the compiler and the caches. */
+    private static final long NOTABLE_ROWS = 500_000;
+
+    private static final Duration CHECK_INTERVAL = Duration.ofMillis(50);
+
     private static final int DELAYS = Delay.values().length;
     private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
@@ -115,7 +131,8 @@ public final class RunningQuery implements Cancellation {
     /** The place that it has left while it waits for the store. */
     private @Nullable Gate left;
 
-    private boolean isAtWork;
+    private volatile boolean isAtWork;
+    private volatile Backlog.@Nullable Entry entry;
     private @Nullable Trial trial;
     private volatile @Nullable JavaLimit javaLimit;
     private @Nullable Runnable interrupt;
@@ -235,6 +252,10 @@ public final class RunningQuery implements Cancellation {
         if (trialOver) {
             throw new TrialOver();
         }
+        Backlog.Entry large = entry;
+        if (large != null && large.isRefused()) {
+            throw Failures.cannotEndInTime();
+        }
     }
 
     /** Without room to spare, a query that can start again moves on towards the heavy lane, where few run at once. */
@@ -281,8 +302,71 @@ public final class RunningQuery implements Cancellation {
 
     /** Says how many rows it has yet to read, and {@linkplain #giveWay gives way} at once if they are many. */
     public void expectRows(long rows) {
-        long nanos = Effort.nanosFor(rows);
-        effort.expect(nanos);
+        expect(Effort.nanosFor(rows), false);
+        giveWay();
+    }
+
+    /**
+     * Does a turn's work, whose cost it expects by its rows and by earlier runs. Beside dashboards, large work moves to the {@link
+     * Background}, so the task must leave nothing charged to its {@code Work}.
+     *
+     * @param kind is equal for runs whose rows cost about the same
+     */
+    public <T extends @Nullable Object> T overRows(long kind, long rows, Supplier<T> task) {
+        if (rows < NOTABLE_ROWS && !stage.isInHeavyLane()) {
+            expectRows(rows);
+            return task.get();
+        }
+        RowCosts costs = joined().rowCosts;
+        OptionalLong known = costs.nanosFor(kind, rows);
+        long expected = known.orElse(Effort.nanosFor(rows));
+        expect(expected, known.isPresent());
+        long before = effort.usedNanos();
+        T result = null;
+        try {
+            if (isLarge() && joined().servesDashboards() && !Background.isCurrent()) {
+                result = inBackground(task);
+            } else {
+                giveWay();
+                result = task.get();
+            }
+            return result;
+        } finally {
+            Optional.ofNullable(Stint.current()).ifPresent(Stint::report);
+            long used = effort.usedNanos() - before;
+            if (result != null || used > expected) {
+                costs.note(kind, rows, used);
+            }
+        }
+    }
+
+    private <T extends @Nullable Object> T inBackground(Supplier<T> task) {
+        var outcome = new FutureTask<T>(() -> QueryEngine.work(client, () -> onCore(task)));
+        var ended = new CountDownLatch(1);
+        Background.THREADS.execute(() -> {
+            try {
+                ownThread = Thread.currentThread();
+                Optional.ofNullable(javaLimit).ifPresent(JavaLimit::moveHere);
+                helpers.run(outcome);
+            } finally {
+                ended.countDown();
+            }
+        });
+        waitOffCore(() -> {
+            while (!Uninterruptibles.awaitUninterruptibly(ended, CHECK_INTERVAL)) {
+                // Only this thread can see that its client has gone.
+                var _ = isWanted();
+            }
+        });
+        ownThread = Thread.currentThread();
+        if (outcome.state() == Future.State.FAILED) {
+            Throwables.throwIfUnchecked(outcome.exceptionNow());
+        }
+        return outcome.resultNow();
+    }
+
+    private void expect(long nanos, boolean isKnown) {
+        effort.expect(nanos, isKnown);
         JavaLimit limit = javaLimit;
         if (limit != null) {
             limit.expect(nanos);
@@ -291,7 +375,28 @@ public final class RunningQuery implements Cancellation {
         if (stint != null && nanos >= Seat.SMALL_NANOS) {
             stint.report();
         }
-        giveWay();
+    }
+
+    private boolean isLarge() {
+        return effort.isLarge() || bill.fetchedBytes() >= LARGE_BYTES;
+    }
+
+    /** Null unless it is large. A result that has begun to leave is not held up. */
+    private Backlog.@Nullable Entry inBacklog() {
+        if (entry == null && isAtWork && isLarge()) {
+            synchronized (this) {
+                bill.noteLarge();
+                if (entry == null && isAtWork && stage != Stage.STREAMING) {
+                    entry = joined().backlog.add(tenant, effort, arrivalNanos, deadlineNanos);
+                }
+            }
+        }
+        return entry;
+    }
+
+    /** Says that other nodes do as much for the same statement. */
+    public void noteShare() {
+        effort.noteShare();
     }
 
     /** Gives the run more time, for so many rows that it takes block by block. */
@@ -372,17 +477,29 @@ public final class RunningQuery implements Cancellation {
     }
 
     private void awaitCore(Stint stint) {
-        if (stint.seat.mayCompute()) {
-            return;
-        } else if (!Thread.currentThread().equals(ownThread)) {
+        Backlog.Entry large = inBacklog();
+        if (large != null) {
+            stint.join(large);
+        }
+        if (stint.seat.isHeldBack) {
+            await(true, stint::awaitBacklog);
+            check();
+        }
+        if (!stint.seat.mayCompute()) {
+            await(
+                    stage.isInHeavyLane() || effort.remainingNanos() >= Effort.HEAVY_NANOS,
+                    checks -> joined().scheduler.await(stint.seat, checks));
+        }
+    }
+
+    private void await(boolean isPatient, Consumer<Cancellation> wait) {
+        if (!Thread.currentThread().equals(ownThread)) {
             // Only its own thread stands for it, and for its connection.
-            joined().scheduler.await(stint.seat, this);
+            wait.accept(this);
         } else {
             waitingForCores.incrementAndGet();
             try {
-                queue(
-                        stage.isInHeavyLane() || effort.remainingNanos() >= Effort.HEAVY_NANOS,
-                        checks -> joined().scheduler.await(stint.seat, checks));
+                queue(isPatient, wait);
             } finally {
                 waitingForCores.decrementAndGet();
             }
@@ -458,7 +575,7 @@ public final class RunningQuery implements Cancellation {
 
     /** Counts the tasks that these threads are given as its own work. Each queues for a core, and waits for it when it first gives way. */
     public Executor helpedBy(Executor threads) {
-        return task -> threads.execute(() -> helpers.run(() -> help(bill.charging(task))));
+        return task -> Background.orElse(threads).execute(() -> helpers.run(() -> help(bill.charging(task))));
     }
 
     private void help(Runnable task) {
@@ -494,9 +611,12 @@ public final class RunningQuery implements Cancellation {
     public void waitFor(Runnable wait) {
         Stage before = stepAside();
         long start = System.nanoTime();
+        Optional<Backlog.Entry> large = Optional.ofNullable(entry);
+        large.ifPresent(it -> it.noteFetching(1));
         try {
             waitOffCore(wait);
         } finally {
+            large.ifPresent(it -> it.noteFetching(-1));
             noteWait(Delay.STORE, start);
             if (before != null) {
                 stepBack(before);
@@ -568,7 +688,7 @@ public final class RunningQuery implements Cancellation {
 
     void enterHeavyLane(Gate gate, Stage next) {
         stage = Stage.QUEUED;
-        effort.expect(Math.max(Effort.HEAVY_NANOS, effort.remainingNanos()));
+        effort.expect(Math.max(Effort.HEAVY_NANOS, effort.remainingNanos()), false);
         if (next == Stage.STREAMING) {
             gate.enter(tenant, and(this::noteSlow));
         } else {
@@ -608,6 +728,8 @@ public final class RunningQuery implements Cancellation {
         place = null;
         forgetLeft();
         isAtWork = false;
+        Optional.ofNullable(entry).ifPresent(Backlog.Entry::leave);
+        entry = null;
         javaLimit = null;
         trial = null;
         trialOver = false;

@@ -56,7 +56,7 @@ final class Scheduler {
         change(() -> schedule.tick(System.nanoTime(), Scheduler::unheardNanos, Scheduler::isBlocked));
     }
 
-    private static boolean isBlocked(Seat seat) {
+    static boolean isBlocked(Seat seat) {
         return System.nanoTime() - seat.heardNanos > BLOCKED_NANOS
                 && seat.thread.getState() != Thread.State.RUNNABLE
                 && !seat.isAsking;

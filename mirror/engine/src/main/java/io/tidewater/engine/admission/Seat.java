@@ -16,6 +16,9 @@ final class Seat {
     /** Without a place, its thread stops at the end of its block. */
     volatile boolean hasPlace;
 
+    /** Whether the {@link Backlog} has no place for it. Its thread then stops too. */
+    volatile boolean isHeldBack;
+
     /** Its thread's clock when it was last heard of. That thread sets it. */
     volatile long processorNanos;
 

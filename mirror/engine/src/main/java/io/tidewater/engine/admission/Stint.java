@@ -1,5 +1,6 @@
 package io.tidewater.engine.admission;
 
+import io.tidewater.scan.Cancellation;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.util.function.Supplier;
@@ -15,6 +16,7 @@ final class Stint implements AutoCloseable {
     private final Scheduler scheduler;
     private final Effort effort;
     private long reportedNanos;
+    private Backlog.@Nullable Entry entry;
 
     /** It queues at once, but waits for nothing. */
     Stint(Scheduler scheduler, Seat seat, Effort effort) {
@@ -51,6 +53,40 @@ final class Stint implements AutoCloseable {
         }
     }
 
+    /** From now on it needs a place among the large queries too. */
+    void join(Backlog.Entry large) {
+        if (!large.equals(entry)) {
+            leaveBacklog();
+            entry = large;
+            large.add(seat);
+        }
+    }
+
+    /** Leaves its core to others until the backlog has a place for it. */
+    void awaitBacklog(Cancellation cancellation) {
+        long start = System.nanoTime();
+        seat.isAsking = true;
+        scheduler.remove(seat);
+        measure();
+        try {
+            while (seat.isHeldBack) {
+                cancellation.check();
+                Gate.park(start);
+            }
+        } finally {
+            begin();
+            seat.heardNanos = reportedNanos;
+            seat.isAsking = false;
+        }
+    }
+
+    private void leaveBacklog() {
+        if (entry != null) {
+            entry.remove(seat);
+            entry = null;
+        }
+    }
+
     /** Does without a core for a while, and then queues again. */
     <T extends @Nullable Object> T standAside(Supplier<T> wait) {
         close();
@@ -64,6 +100,7 @@ final class Stint implements AutoCloseable {
     @Override
     public void close() {
         CURRENT.set(null);
+        leaveBacklog();
         scheduler.remove(seat);
         measure();
     }

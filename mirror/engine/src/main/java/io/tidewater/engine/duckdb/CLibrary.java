@@ -47,12 +47,6 @@ public final class CLibrary {
         function("prctl").ifPresent(prctl -> Api.call(prctl, PR_FUTEX_HASH, PR_FUTEX_HASH_SET_SLOTS, lists, 0));
     }
 
-    /** Gives this thread, and those that it starts, a ninth of the usual share of a busy core. Only Linux can. */
-    public static void lowerThreadPriority() {
-        // Elsewhere it would apply to the whole process.
-        function("gettid").flatMap(_ -> function("nice")).ifPresent(nice -> Api.call(nice, 10, 0));
-    }
-
     /** Gives free memory back to the system. */
     static void trim() {
         function("malloc_trim").ifPresent(trim -> Api.call(trim, 0, 0));

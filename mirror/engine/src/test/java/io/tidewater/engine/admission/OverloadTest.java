@@ -260,7 +260,7 @@ class OverloadTest {
 
     private static Effort effortOf(long millis) {
         var effort = new Effort();
-        effort.expect(millis * MILLI);
+        effort.expect(millis * MILLI, false);
         return effort;
     }
 

@@ -111,7 +111,7 @@ class SchedulerTest {
                         }
                     }
                     default -> {
-                        effort.expect(1L << random.nextInt(16, 28));
+                        effort.expect(1L << random.nextInt(16, 28), false);
                         stint.report();
                     }
                 }

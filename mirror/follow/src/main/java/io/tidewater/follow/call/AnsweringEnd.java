@@ -52,6 +52,7 @@ final class AnsweringEnd {
         try {
             while (true) {
                 Frame frame = Frame.read(in);
+                writer.noteHeard();
                 switch (frame.type()) {
                     case PROBE -> writer.send(frameOf(standing.get()));
                     case CALL -> begin(frame, offers);

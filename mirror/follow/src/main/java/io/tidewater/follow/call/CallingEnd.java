@@ -89,6 +89,7 @@ final class CallingEnd implements AutoCloseable {
         try {
             while (true) {
                 Frame frame = Frame.read(in);
+                writer.noteHeard();
                 switch (frame.type()) {
                     case STANDING -> probed.accept(AnsweringEnd.standingIn(frame));
                     case REPLY -> end(frame.call(), reply -> reply.complete(frame.body()));

@@ -127,7 +127,6 @@ public final class JavaRuns {
                 return null;
             }
             running.allowForStreamed(choice == null ? 0 : choice.streamedRows());
-            running.expectRows(choice == null ? expectedRows(compiled, query) : choice.cost());
             HeldRows answer = attempt(compiled, query, choice);
             if (answer != null) {
                 found[0] = expected == Size.SMALL && running.hasProvedLarge() ? Size.SLOW : expected;
@@ -149,9 +148,13 @@ public final class JavaRuns {
     private @Nullable HeldRows attempt(CompiledQuery compiled, BoundQuery query, @Nullable Choice choice) {
         HeldRows rows;
         try {
-            rows = Work.briefly(() -> Work.ifAffordable(() ->
-                            JavaAnswer.of(compiled.outputs(), compute(compiled, query, choice), MAX_RESULT_BYTES)))
-                    .orElse(null);
+            rows = query.running()
+                    .<@Nullable HeldRows>overRows(
+                            query.plan().form().id(),
+                            choice == null ? expectedRows(compiled, query) : choice.cost(),
+                            () -> Work.briefly(() -> Work.ifAffordable(() -> JavaAnswer.of(
+                                            compiled.outputs(), compute(compiled, query, choice), MAX_RESULT_BYTES)))
+                                    .orElse(null));
         } catch (TooLarge _) {
             rows = null;
         }

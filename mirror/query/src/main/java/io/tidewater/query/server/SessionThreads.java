@@ -1,8 +1,8 @@
 package io.tidewater.query.server;
 
+import io.tidewater.base.Background;
 import io.tidewater.base.Threads;
 import io.tidewater.engine.QueryEngine;
-import io.tidewater.engine.duckdb.CLibrary;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.atomic.AtomicInteger;
 
@@ -28,7 +28,7 @@ final class SessionThreads implements ThreadFactory {
         return threads.newThread(() -> {
             try {
                 if (running.incrementAndGet() > CROWD) {
-                    CLibrary.lowerThreadPriority();
+                    Background.lowerPriority();
                 }
                 session.run();
             } finally {

@@ -14,8 +14,10 @@ import io.tidewater.dialect.value.SourceEncoding;
 import io.tidewater.engine.Failures;
 import io.tidewater.engine.QueryEngine;
 import io.tidewater.engine.Tenant;
+import io.tidewater.engine.admission.FullPools;
 import io.tidewater.engine.admission.RecentQueries;
 import io.tidewater.engine.admission.RunningQuery;
+import io.tidewater.engine.admission.Traffic;
 import io.tidewater.engine.result.Answer;
 import io.tidewater.engine.result.AnswerRows;
 import io.tidewater.follow.Database;
@@ -60,6 +62,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntFunction;
@@ -116,6 +119,7 @@ public final class QueryRunner implements AutoCloseable {
     private Instant transactionStart = Instant.EPOCH;
     private long transactions;
     private @Nullable Context context;
+    private FullPools.@Nullable Member pooled;
 
     /** The turn of the last statement that was prepared, until one runs. */
     private @Nullable RunningQuery lastTurn;
@@ -375,6 +379,9 @@ public final class QueryRunner implements AutoCloseable {
     @Override
     public void close() {
         activity.close();
+        if (pooled != null) {
+            pooled.leave();
+        }
     }
 
     private <T> T execute(
@@ -387,9 +394,11 @@ public final class QueryRunner implements AutoCloseable {
         long startNanos = environment.nanoTime();
         QueryPlan expected = query.reading().translated().plan();
         Tenant tenant = tenants.of(expected);
+        var held = new AtomicReference<FullPools.Hold>();
         var running = new RunningQuery(tenant, recent.traffic(), () -> {
             reads.checkWanted();
             reads.checkAge(startNanos);
+            Optional.ofNullable(held.get()).ifPresent(FullPools.Hold::check);
         });
         running.mustEndWithin(client.nanosUntilTimeout());
         record.runs(expected.form(), tenant, running.bill(), parameters);
@@ -475,6 +484,9 @@ public final class QueryRunner implements AutoCloseable {
         SlowestQueries.Watch watch = shared.meters().slowest().begin(running);
         Function<@Nullable Snapshot, T> timed = snapshot -> watch.positioned(() -> work.apply(snapshot));
         try {
+            if (!expected.translation().scans().isEmpty()) {
+                holdConnection(running).ifPresent(held::set);
+            }
             admitArrays(parameters);
             T result = running.bill()
                     .charge(() -> query.readsOnlyNodeState()
@@ -497,6 +509,7 @@ public final class QueryRunner implements AutoCloseable {
             throw failure;
         } finally {
             recent.noteBusy(startNanos, environment.nanoTime());
+            Optional.ofNullable(held.get()).ifPresent(FullPools.Hold::end);
         }
     }
 
@@ -509,6 +522,15 @@ public final class QueryRunner implements AutoCloseable {
         return snapshot.beside(plan.ownTables().stream()
                 .map(table -> shared.tables().partsOf(table, own))
                 .toList());
+    }
+
+    /** Empty unless the connection has proved to be a pool's. */
+    private Optional<FullPools.Hold> holdConnection(RunningQuery running) {
+        if (pooled == null && running.traffic() == Traffic.POOLED) {
+            pooled = shared.engine().joinPool(client.user());
+        }
+        return Optional.ofNullable(pooled)
+                .map(member -> member.begin(running.traffic()).orElseThrow(Failures::overloaded));
     }
 
     private <T> T withoutRead(PreparedQuery query, Function<@Nullable Snapshot, T> work, Consumer<T> discard) {

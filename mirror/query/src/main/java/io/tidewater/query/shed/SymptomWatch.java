@@ -3,6 +3,7 @@ package io.tidewater.query.shed;
 import com.google.common.collect.Sets;
 import com.sun.management.OperatingSystemMXBean;
 import io.tidewater.base.Environment;
+import io.tidewater.base.OwnCores;
 import io.tidewater.follow.MirrorFollower;
 import java.lang.management.GarbageCollectorMXBean;
 import java.lang.management.ManagementFactory;

@@ -42,7 +42,7 @@ final class Gathering {
     interface Workers {
         CompletableFuture<OwnerReply> ask(QueryPeer peer, long slots);
 
-        /** @param needless throws once a peer has given the same slots */
+        /** @param needless throws once a peer has given the same slots, or has failed the query */
         OwnerReply computeHere(long slots, Cancellation needless);
     }
 
@@ -140,9 +140,15 @@ final class Gathering {
     private void computeHere(long slots) {
         List<Call> rivals =
                 open.stream().filter(call -> (slots & ~call.slots) == 0).toList();
+        List<Call> others = List.copyOf(open);
         Cancellation needless = () -> {
             for (Call rival : rivals) {
                 if (rival.outcome() instanceof OwnerReply.Folded) {
+                    throw new Needless();
+                }
+            }
+            for (Call call : others) {
+                if (call.outcome() instanceof OwnerReply.Failure) {
                     throw new Needless();
                 }
             }
@@ -157,7 +163,7 @@ final class Gathering {
                 stop = reply;
             }
         } catch (Needless _) {
-            // The next look finds the rival's.
+            // The next look finds that reply.
         }
     }
 

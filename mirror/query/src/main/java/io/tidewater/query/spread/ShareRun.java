@@ -39,6 +39,7 @@ record ShareRun(QueryEngine engine, Divisible plan, BoundQuery query) {
 
     OwnerReply fold(Share share) {
         Division division = plan.division(share.division());
+        query.running().noteShare();
         long before = query.running().workNanos();
         byte[] state;
         try {
@@ -143,8 +144,10 @@ record ShareRun(QueryEngine engine, Divisible plan, BoundQuery query) {
         RunningQuery running = query.running();
         return engine.inJava(running, () -> {
             running.allowForStreamed(Integer.MAX_VALUE);
-            running.expectRows(expectedRows);
-            return Work.briefly(() -> Work.ifAffordable(task)).orElse(null);
+            return running.<@Nullable T>overRows(
+                    ~query.plan().form().id(),
+                    expectedRows,
+                    () -> Work.briefly(() -> Work.ifAffordable(task)).orElse(null));
         });
     }
 }

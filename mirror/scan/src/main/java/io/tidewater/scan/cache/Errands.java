@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Tasks that nobody waits for, run in order on a bounded number of threads. */
+/** Tasks that nobody waits for, run in order on a bounded number of threads. Those of small statements go first. */
 public final class Errands {
     private static final Logger LOG = LoggerFactory.getLogger(Errands.class);
 
@@ -16,6 +16,7 @@ public final class Errands {
     private final int maxThreads;
     private final int maxQueued;
     private final Queue<Runnable> queued = new ArrayDeque<>();
+    private final Queue<Runnable> urgent = new ArrayDeque<>();
     private int threads;
 
     public Errands(Executor executor, int maxThreads, int maxQueued) {
@@ -28,7 +29,8 @@ public final class Errands {
     public boolean offer(Runnable task) {
         synchronized (this) {
             if (threads == maxThreads) {
-                return queued.size() < maxQueued && queued.add(Bill.passOn(task));
+                Queue<Runnable> queue = Bill.isUrgent() ? urgent : queued;
+                return queue.size() < maxQueued && queue.add(Bill.passOn(task));
             }
             threads++;
         }
@@ -37,7 +39,7 @@ public final class Errands {
     }
 
     synchronized boolean isKeepingUp() {
-        return queued.size() <= maxQueued / 2;
+        return urgent.size() + (Bill.isUrgent() ? 0 : queued.size()) <= maxQueued / 2;
     }
 
     private void work(Runnable first) {
@@ -51,7 +53,7 @@ public final class Errands {
     }
 
     private synchronized @Nullable Runnable next() {
-        Runnable task = queued.poll();
+        Runnable task = (urgent.isEmpty() ? queued : urgent).poll();
         threads -= task == null ? 1 : 0;
         return task;
     }

@@ -1,5 +1,6 @@
 package io.tidewater.scan.cache;
 
+import io.tidewater.base.Bill;
 import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.IntSupplier;
@@ -8,11 +9,13 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps scans from filling the machine's link, where every dashboard's small messages would queue behind their bytes. All requests
- * count as open, but only those that fetch ahead wait for room. One of those may always run.
+ * count as open, but only those that fetch ahead wait for room. One of those may always run, and small statements have twice the room.
  */
 final class StoreLink {
     /** A longer answer arrives hardly any faster, so it loads the link no more. */
     private static final int LARGE_BYTES = 1 << 20;
+
+    private static final int URGENT_FACTOR = 2;
 
     private final ReentrantLock lock = new ReentrantLock();
     private final Condition room = lock.newCondition();
@@ -40,7 +43,7 @@ final class StoreLink {
     <T extends @Nullable Object> T ahead(int length, Supplier<T> load) {
         lock.lock();
         try {
-            while (!hasRoom()) {
+            while (!hasRoom(Bill.isUrgent() ? URGENT_FACTOR : 1)) {
                 room.awaitUninterruptibly();
             }
             count(0, weight(length));
@@ -58,8 +61,8 @@ final class StoreLink {
         return Math.min(length, LARGE_BYTES);
     }
 
-    private boolean hasRoom() {
-        return aheadBytes == 0 || Math.max(openBytes, aheadBytes) < (long) largeRequests.getAsInt() * LARGE_BYTES;
+    private boolean hasRoom(long factor) {
+        return aheadBytes == 0 || Math.max(openBytes, aheadBytes) < factor * largeRequests.getAsInt() * LARGE_BYTES;
     }
 
     private void count(int open, int ahead) {
@@ -67,8 +70,8 @@ final class StoreLink {
         try {
             openBytes += open;
             aheadBytes += ahead;
-            if (lock.hasWaiters(room) && hasRoom()) {
-                room.signal();
+            if (lock.hasWaiters(room) && open + ahead < 0 && hasRoom(URGENT_FACTOR)) {
+                room.signalAll();
             }
         } finally {
             lock.unlock();

@@ -1,4 +1,4 @@
-package io.tidewater.query.shed;
+package io.tidewater.base;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;

@@ -1,17 +1,14 @@
-package io.tidewater.query.shed;
+package io.tidewater.base;
 
 import com.google.common.base.Splitter;
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
-import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 
 /** How busy the cores are that this process may run on. Java tells the load of all the machine's, which may be idle beside them. */
-final class OwnCores {
+public final class OwnCores {
     private static final String ALLOWED = "Cpus_allowed_list:";
 
     /** The columns of a core's line, after its name: user, nice, system, idle, iowait, irq, softirq and steal. */
@@ -24,12 +21,12 @@ final class OwnCores {
     private long allBefore;
     private long idleBefore;
 
-    OwnCores(Path proc) {
+    public OwnCores(Path proc) {
         this.proc = proc;
     }
 
     /** The share of their time that was in use since the last call. */
-    double load() {
+    public double load() {
         RangeSet<Integer> allowed = allowed();
         long all = 0;
         long idle = 0;
@@ -64,10 +61,6 @@ final class OwnCores {
     }
 
     private List<String> lines(String file) {
-        try {
-            return Files.readAllLines(proc.resolve(file));
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
+        return Processes.lines(proc.resolve(file));
     }
 }

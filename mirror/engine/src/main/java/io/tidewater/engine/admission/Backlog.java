@@ -1,0 +1,233 @@
+package io.tidewater.engine.admission;
+
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Lists;
+import com.google.common.collect.Multiset;
+import io.tidewater.engine.Tenant;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.LongSupplier;
+import java.util.function.Predicate;
+
+/**
+ * The node's large queries. They end one after another, on the cores that all else leaves. See journal/large-work.md.
+ *
+ * <ul>
+ *   <li>The least work left goes first, times the queries that its tenant has here, less a sixteenth of its age. All nodes that have shares of
+ *       a query find about the same order.
+ *   <li>The first query gets a place for each of its threads, and then the next. Only a few may wait for the store meanwhile.
+ *   <li>While any must wait, one that cannot end before its time-out is refused.
+ * </ul>
+ */
+final class Backlog {
+    private static final int AGE_PER_WORK = 16;
+
+    /** Of one tenant's queries. With more, its wait would be too long. */
+    private static final int MOST_COUNTED = 8;
+
+    /** More queries than places may be under way, to keep the link busy. Still more would only share it, and the heap. */
+    static final int SPARE_QUERIES = 2;
+
+    /** A longer wait is not for bytes that are on their way. */
+    static final long LONGEST_FETCH_NANOS = Duration.ofSeconds(1).toNanos();
+
+    private static final long MEAN_NANOS = Duration.ofSeconds(2).toNanos();
+
+    /** One turn of a large query. */
+    final class Entry {
+        private final Tenant tenant;
+        private final Effort effort;
+        private final long arrivalNanos;
+        private final long deadlineNanos;
+        private final List<Seat> seats = new ArrayList<>();
+        private long seenUsedNanos;
+        private long rank;
+        private int fetching;
+        private long fetchNanos;
+        private volatile boolean isRefused;
+
+        private Entry(Tenant tenant, Effort effort, long arrivalNanos, long deadlineNanos) {
+            this.tenant = tenant;
+            this.effort = effort;
+            this.arrivalNanos = arrivalNanos;
+            this.deadlineNanos = deadlineNanos;
+            seenUsedNanos = effort.usedNanos();
+        }
+
+        boolean isRefused() {
+            return isRefused;
+        }
+
+        void add(Seat seat) {
+            change(() -> seats.add(seat));
+        }
+
+        void remove(Seat seat) {
+            change(() -> {
+                seats.remove(seat);
+                seat.isHeldBack = false;
+            });
+        }
+
+        /** Says that one more of its threads waits for the store, or one less. */
+        void noteFetching(int more) {
+            synchronized (Backlog.this) {
+                fetching += more;
+                fetchNanos = clock.getAsLong();
+            }
+        }
+
+        void leave() {
+            change(() -> {
+                entries.remove(this);
+                seats.forEach(seat -> holdBack(seat, false));
+                count(this);
+            });
+        }
+    }
+
+    private final int cores;
+    private final LongSupplier clock;
+    private final Predicate<Seat> isBlocked;
+    private final List<Entry> entries = new ArrayList<>();
+    private int places;
+    private volatile int heldBack;
+    private long refused;
+    private long usedNanos;
+    private long usedAtTick;
+    private long tickNanos;
+    private long usedAtSizing;
+    private long sizedNanos;
+
+    /** The cores' worth of work that it gets done while some must wait. */
+    private double pace;
+
+    /** @param isBlocked whether a seat's thread waits for something other than a place */
+    Backlog(int cores, LongSupplier clock, Predicate<Seat> isBlocked) {
+        this.cores = cores;
+        this.clock = clock;
+        this.isBlocked = isBlocked;
+        places = cores;
+        pace = cores;
+        tickNanos = clock.getAsLong();
+        sizedNanos = tickNanos;
+    }
+
+    synchronized Entry add(Tenant tenant, Effort effort, long arrivalNanos, long deadlineNanos) {
+        var entry = new Entry(tenant, effort, arrivalNanos, deadlineNanos);
+        entries.add(entry);
+        sort();
+        return entry;
+    }
+
+    synchronized void tick() {
+        long now = clock.getAsLong();
+        long passed = Math.max(1, now - tickNanos);
+        entries.forEach(this::count);
+        double done = heldBack > 0 ? (double) (usedNanos - usedAtTick) / passed : places;
+        pace += (done - pace) * passed / (passed + MEAN_NANOS);
+        tickNanos = now;
+        usedAtTick = usedNanos;
+        sort();
+        deal();
+        if (heldBack > 0 && entries.size() > 1) {
+            refuseHopeless(now);
+        }
+    }
+
+    /**
+     * Leaves an eighth of the machine idle, since waking threads and the network need a free core at once. It keeps a quarter for itself.
+     *
+     * @param load the share of the machine's cores that was busy or stolen since the last call
+     */
+    synchronized void leaveRoom(double load, boolean isNeeded) {
+        long now = clock.getAsLong();
+        double own = (double) (usedNanos - usedAtSizing) / Math.max(1, now - sizedNanos);
+        double free = cores * (7 / 8.0 - load) + own;
+        int least = Math.max(1, cores / 4);
+        places = isNeeded ? Math.clamp(Math.round(free), least, Math.max(least, cores * 7 / 8)) : cores;
+        sizedNanos = now;
+        usedAtSizing = usedNanos;
+    }
+
+    /** Threads that wait for a place. */
+    int heldBack() {
+        return heldBack;
+    }
+
+    synchronized int places() {
+        return places;
+    }
+
+    synchronized long refused() {
+        return refused;
+    }
+
+    private synchronized void change(Runnable step) {
+        step.run();
+        deal();
+    }
+
+    private void count(Entry entry) {
+        long used = entry.effort.usedNanos();
+        usedNanos += used - entry.seenUsedNanos;
+        entry.seenUsedNanos = used;
+    }
+
+    private void sort() {
+        long now = clock.getAsLong();
+        Multiset<Tenant> tenants = HashMultiset.create(Lists.transform(entries, entry -> entry.tenant));
+        for (Entry entry : entries) {
+            entry.rank = entry.effort.remainingNanos() * Math.min(MOST_COUNTED, tenants.count(entry.tenant))
+                    - (now - entry.arrivalNanos) / AGE_PER_WORK;
+        }
+        entries.sort(Comparator.comparingLong(entry -> entry.rank));
+    }
+
+    private void deal() {
+        long now = clock.getAsLong();
+        int free = places;
+        int queries = places + SPARE_QUERIES;
+        int waiting = 0;
+        for (Entry entry : entries) {
+            boolean isUnderWay = entry.fetching > 0 && now - entry.fetchNanos < LONGEST_FETCH_NANOS;
+            for (Seat seat : entry.seats) {
+                if (!isBlocked.test(seat)) {
+                    boolean waits = !entry.isRefused && (queries <= 0 || free-- <= 0);
+                    holdBack(seat, waits);
+                    waiting += waits ? 1 : 0;
+                    isUnderWay = true;
+                }
+            }
+            queries -= isUnderWay ? 1 : 0;
+        }
+        heldBack = waiting;
+    }
+
+    private void refuseHopeless(long now) {
+        long ahead = 0;
+        for (Entry entry : entries) {
+            long own = entry.isRefused ? 0 : entry.effort.leastRemainingNanos();
+            long left = entry.deadlineNanos - now;
+            if (!entry.isRefused && left > 0 && ahead + own > Math.min(pace, places) * left) {
+                entry.isRefused = true;
+                refused++;
+                entry.seats.forEach(seat -> holdBack(seat, false));
+            } else {
+                ahead += own;
+            }
+        }
+    }
+
+    private static void holdBack(Seat seat, boolean waits) {
+        if (seat.isHeldBack != waits) {
+            seat.isHeldBack = waits;
+            if (!waits) {
+                LockSupport.unpark(seat.thread);
+            }
+        }
+    }
+}
