@@ -289,6 +289,11 @@ final class BytesSet implements ValueSet {
     }
 
     @Override
+    public boolean isStriped() {
+        return listed == null && edges.length > 4;
+    }
+
+    @Override
     public int listed() {
         return listed == null ? -1 : listed.hashes.length;
     }

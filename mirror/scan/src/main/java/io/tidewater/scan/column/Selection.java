@@ -92,6 +92,26 @@ public final class Selection {
         }
     }
 
+    public void remove(int row) {
+        words[row >>> 6] &= ~(1L << row);
+    }
+
+    public void remove(Selection other) {
+        remove(other.words);
+    }
+
+    public void set(Selection other) {
+        System.arraycopy(other.words, 0, words, 0, words.length);
+    }
+
+    public boolean hasAll(Selection other) {
+        long lacking = 0;
+        for (int i = 0; i < words.length; i++) {
+            lacking |= other.words[i] & ~words[i];
+        }
+        return lacking == 0;
+    }
+
     public void retain(Selection other) {
         retain(other.words);
     }

@@ -34,7 +34,7 @@ record GroupListing(
 
     /** May read the file's index. */
     List<Group> groups(int index) {
-        return matching(index, view.groups(part(index), view.keyTerm(filter.get())));
+        return matching(index, view.groups(part(index), filter.get()));
     }
 
     /** @param all the groups of the slice's file, or at least those that may match */

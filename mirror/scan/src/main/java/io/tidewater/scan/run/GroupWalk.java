@@ -37,6 +37,13 @@ final class GroupWalk implements Walk {
     }
 
     @Override
+    public void noteFound(Group group) {
+        if (prefetcher != null) {
+            prefetcher.noteFound(group);
+        }
+    }
+
+    @Override
     public @Nullable Group next() {
         while (true) {
             Place current = Objects.requireNonNull(place.get());

@@ -59,11 +59,8 @@ record KeyPrefetcher(GroupListing listing, Wanted wanted, Storage storage) {
                 filter.retain(group, selection);
             }
             if (!selection.isEmpty()) {
-                view.readAhead(List.of(group), wanted.all());
-                if (!view.hasMask(group)) {
-                    view.readDeletesAhead(group.part());
-                    view.readMaskAhead(group);
-                }
+                view.readDeletesAhead(group.part());
+                view.readAhead(List.of(group), wanted.all(), true);
             }
         }
     }

@@ -1,15 +1,20 @@
 package io.tidewater.scan.run;
 
 import io.tidewater.scan.cache.Storage;
+import io.tidewater.scan.view.CachedFile;
 import io.tidewater.scan.view.Group;
 import io.tidewater.scan.view.TableView;
-import io.tidewater.table.parquet.ParquetWriter;
+import io.tidewater.table.schema.Column;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /** Watches a scan, and fetches into the caches ahead of it once it meets anything that is not there. No answer depends on it. */
 final class Prefetcher {
-    private static final int SLICES_AHEAD = 16;
+    private static final int MIN_SLICES_AHEAD = 16;
+    private static final int MAX_SLICES_AHEAD = 512;
 
     /** Or as many groups as a small cache holds with room to spare. */
     private static final int MAX_GROUPS_AHEAD = 512;
@@ -17,17 +22,30 @@ final class Prefetcher {
     private static final int MIN_GROUPS_AHEAD = 16;
     private static final int CACHE_BYTES_PER_GROUP = 1 << 20;
 
-    private static final int FEW_HITS = 4;
-    private static final int GROUPS_AHEAD_IN_LATER_SLICES = 32;
+    /** So few cold groups are fetched as they are met. */
+    private static final int FEW_GROUPS = 4;
+
+    /** What a file that is not open yet counts as, and how many of its groups are fetched once it is. */
+    private static final int GROUPS_PER_OPENING = 8;
+
+    private static final int GROUPS_AFTER_OPENING = 32;
 
     private final GroupListing listing;
     private final TableView view;
     private final Wanted wanted;
     private final Storage storage;
-    private final AtomicInteger slicesFetched = new AtomicInteger();
-    private final AtomicInteger slicesFilled = new AtomicInteger();
-    private final AtomicInteger coldHits = new AtomicInteger();
-    private final AtomicInteger coldMasks = new AtomicInteger();
+    private final AtomicInteger coldGroups = new AtomicInteger();
+
+    /** Held by the one thread that looks at later slices. Its work may wait for the store. */
+    private final AtomicBoolean scouting = new AtomicBoolean();
+
+    /** The slices that it has looked at and the walk has not reached, with their cold groups. */
+    private final Deque<Scouted> scouted = new ArrayDeque<>();
+
+    private int slicesScouted;
+    private int groupsAhead;
+
+    private record Scouted(int slice, int groups) {}
 
     Prefetcher(GroupListing listing, Wanted wanted, Storage storage) {
         this.listing = listing;
@@ -38,55 +56,32 @@ final class Prefetcher {
 
     void fetchFirstSlices() {
         if (listing.slices().stream()
-                .limit(SLICES_AHEAD)
+                .limit(MIN_SLICES_AHEAD)
                 .anyMatch(slice -> !view.file(slice.part()).isOpen())) {
-            fetchSlicesAfter(-1);
+            scoutAfter(-1);
         }
     }
 
     void noteOpening(int slice) {
         if (!view.file(listing.part(slice)).isOpen()) {
             view.readDeletesAhead(listing.part(slice));
-            fetchSlicesAfter(slice);
+            coldGroups.addAndGet(FEW_GROUPS);
+        }
+        if (isCold()) {
+            scoutAfter(slice);
         }
     }
 
     void noteTaken(GroupWalk.Place place, int index) {
         wanted.noteTaken();
-        if (isMost(coldHits)
-                || isMost(coldMasks)
-                || (!wanted.all().isEmpty()
-                        && wanted.all().stream().noneMatch(place.groups().get(index)::isDecoded))) {
-            fetchAhead(place, index);
+        if (!wanted.all().isEmpty()
+                && wanted.all().stream().noneMatch(place.groups().get(index)::isDecoded)) {
+            coldGroups.addAndGet(FEW_GROUPS);
         }
-    }
-
-    /** Where the filter's columns are cached and most groups then need other columns or masks that are not, those are fetched ahead too. */
-    void notePassed(Group group) {
-        wanted.notePassed();
-        if (!view.hasMask(group)) {
-            coldMasks.incrementAndGet();
+        if (!isCold()) {
+            return;
         }
-        if (!group.isDecoded(wanted.all())) {
-            coldHits.incrementAndGet();
-        }
-    }
-
-    private boolean isMost(AtomicInteger groups) {
-        return wanted.taken() <= 2 * (groups.get() - FEW_HITS);
-    }
-
-    private void fetch(List<Group> groups) {
-        view.readAhead(groups, wanted.ahead());
-        if (isMost(coldMasks)) {
-            groups.stream().filter(group -> !view.hasMask(group)).forEach(view::readMaskAhead);
-        }
-    }
-
-    private void fetchAhead(GroupWalk.Place place, int index) {
-        // The window grows as the walk goes on, so that one which soon ends has not fetched much.
-        int window = Math.clamp(
-                Math.min(MIN_GROUPS_AHEAD + 4L * wanted.taken(), roomInGroups()), MIN_GROUPS_AHEAD, MAX_GROUPS_AHEAD);
+        int window = window();
         int end = Math.min(place.groups().size(), index + window);
         // Half a window at a time, so that each request is for many chunks.
         int fetched = place.fetched().get();
@@ -94,50 +89,83 @@ final class Prefetcher {
                 && storage.canReadAhead()
                 && place.fetched().compareAndSet(fetched, end)) {
             fetch(place.groups().subList(Math.max(fetched, index), end));
-        }
-        if (end == place.groups().size()) {
-            fetchSlicesAfter(place.slice());
-            fillSlicesAfter(place.slice(), index + window - end);
-        }
-    }
-
-    /** Fetches the whole of the next slices that the window covers, since each would otherwise cost a wait of its own. */
-    private void fillSlicesAfter(int index, int groups) {
-        long rows = (long) groups * ParquetWriter.ROW_GROUP_ROWS;
-        for (int next = index + 1; next < endOfSlicesAfter(index) && storage.canReadAhead(); next++) {
-            int slice = next;
-            rows -= listing.slices().get(slice).rows();
-            if (rows < 0) {
-                return;
-            }
-            if (slicesFilled.getAndAccumulate(slice, Math::max) < slice && needsFetching(slice)) {
-                storage.readAhead(() -> fetch(listing.groups(slice)));
+            if (end == place.groups().size()) {
+                scoutAfter(place.slice());
             }
         }
     }
 
-    private void fetchSlicesAfter(int index) {
-        int end = endOfSlicesAfter(index);
-        int most = Math.clamp(roomInGroups() / SLICES_AHEAD, 1, GROUPS_AHEAD_IN_LATER_SLICES);
-        for (int next = Math.max(index + 1, slicesFetched.getAndAccumulate(end, Math::max)); next < end; next++) {
-            int slice = next;
-            if (needsFetching(slice)) {
-                view.readDeletesAhead(listing.part(slice));
-                storage.readAhead(() -> view.readAhead(
-                        listing.groups(slice).stream().limit(most).toList(), wanted.ahead()));
-            }
+    void notePassed(Group group) {
+        wanted.notePassed();
+        if (!isCold() && !view.lackingForMask(group).isEmpty()) {
+            coldGroups.incrementAndGet();
         }
     }
 
-    private int endOfSlicesAfter(int index) {
-        return Math.min(listing.slices().size(), index + 1 + SLICES_AHEAD);
+    void noteFound(Group group) {
+        wanted.noteFound();
+        if (!isCold() && !group.isDecoded(wanted.all())) {
+            coldGroups.incrementAndGet();
+        }
     }
 
-    private boolean needsFetching(int slice) {
-        return listing.mayMatch(slice) && !view.file(listing.part(slice)).isHeldWhole();
+    private boolean isCold() {
+        return coldGroups.get() >= FEW_GROUPS;
     }
 
-    private long roomInGroups() {
-        return storage.disk().roomBytes() / CACHE_BYTES_PER_GROUP;
+    /** It grows as the walk goes on, so that one which soon ends has not fetched much. */
+    private int window() {
+        long room = storage.disk().roomBytes() / CACHE_BYTES_PER_GROUP;
+        return Math.clamp(Math.min(MIN_GROUPS_AHEAD + 4L * wanted.taken(), room), MIN_GROUPS_AHEAD, MAX_GROUPS_AHEAD);
+    }
+
+    private void fetch(List<Group> groups) {
+        view.readAhead(groups, wanted.ahead(), wanted.oftenPasses());
+    }
+
+    /** Goes on until a window of cold groups is on its way, however many files those lie in. Each would otherwise cost a wait. */
+    private void scoutAfter(int reached) {
+        if (!scouting.compareAndSet(false, true)) {
+            return;
+        }
+        try {
+            while (!scouted.isEmpty() && scouted.element().slice <= reached) {
+                groupsAhead -= scouted.remove().groups;
+            }
+            slicesScouted = Math.max(slicesScouted, reached + 1);
+            int least = reached + 1 + MIN_SLICES_AHEAD;
+            int end = Math.min(listing.slices().size(), least + Math.min(4 * (reached + 1), MAX_SLICES_AHEAD));
+            while (slicesScouted < end && (slicesScouted < least || groupsAhead < window()) && storage.canReadAhead()) {
+                int slice = slicesScouted++;
+                scouted.add(new Scouted(
+                        slice, scout(slice, Math.max(window() / MIN_SLICES_AHEAD, window() - groupsAhead))));
+                groupsAhead += scouted.getLast().groups;
+            }
+        } finally {
+            scouting.set(false);
+        }
+    }
+
+    /** Starts to fetch at most so many of the slice's cold groups, and returns their number. */
+    private int scout(int slice, int most) {
+        CachedFile file = view.file(listing.part(slice));
+        if (!listing.mayMatch(slice) || file.isHeldWhole()) {
+            return 0;
+        }
+        view.readDeletesAhead(listing.part(slice));
+        if (!file.isOpen()) {
+            int first = Math.min(most, GROUPS_AFTER_OPENING);
+            storage.readAhead(
+                    () -> fetch(listing.groups(slice).stream().limit(first).toList()));
+            return GROUPS_PER_OPENING;
+        }
+        List<Column> columns = wanted.ahead();
+        List<Group> cold = listing.groups(slice).stream()
+                .filter(group -> !group.isAtHand(columns)
+                        || (wanted.oftenPasses() && !group.isAtHand(view.lackingForMask(group))))
+                .limit(most)
+                .toList();
+        fetch(cold);
+        return cold.size();
     }
 }

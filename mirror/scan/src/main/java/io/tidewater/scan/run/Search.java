@@ -1,5 +1,6 @@
 package io.tidewater.scan.run;
 
+import com.google.common.collect.Lists;
 import com.google.common.collect.Sets;
 import io.tidewater.base.Bill;
 import io.tidewater.scan.Cancellation;
@@ -35,6 +36,7 @@ final class Search {
     private final long maxRows;
     private final Cancellation cancellation;
     private final Reach filtered;
+    private final Reach masked;
     private final Reach yielded;
     private final Set<Part> partsRead = Sets.newIdentityHashSet();
     private long rowsRead;
@@ -60,9 +62,8 @@ final class Search {
         this.cancellation = cancellation;
         filtered = new Reach(() ->
                 filter.get().conditions().flatMap(Search::needs).distinct().toList());
-        yielded = new Reach(() -> Stream.concat(
-                        output.stream().map(column -> new Need(Need.Kind.VALUES, column.id())), Stream.of(Need.MASKS))
-                .toList());
+        masked = new Reach(() -> List.of(Need.MASKS));
+        yielded = new Reach(() -> Lists.transform(output, column -> new Need(Need.Kind.VALUES, column.id())));
     }
 
     private static Stream<Need> needs(Predicate.OnColumn condition) {
@@ -106,6 +107,7 @@ final class Search {
             int found = sieves.isEmpty() ? visible : selection.count();
             count(group, passed, visible, found);
             if (found > 0) {
+                walk.noteFound(group);
                 return new Hit(group.part(), group.index(), selection, found, group.isPassing() ? group : null, null);
             }
             group.finish();
@@ -143,14 +145,29 @@ final class Search {
         if (group.isPassing()) {
             return;
         }
-        filtered.add(group.part(), view.usage());
+        filtered.add(group.part());
         if (passed > 0) {
-            yielded.add(group.part(), view.usage());
+            masked.add(group.part());
+        }
+        if (found > 0) {
+            yielded.add(group.part());
         }
     }
 
+    /** The ranges of keys that this node has been dealt, if the scan is a share. */
+    private Predicate.@Nullable Within stripes() {
+        for (Predicate term : Predicate.All.of(List.of(filter.get())).terms()) {
+            if (term instanceof Predicate.Within within
+                    && within.column().id() == view.schema().keyColumnIds().getFirst()
+                    && within.values().isStriped()) {
+                return within;
+            }
+        }
+        return null;
+    }
+
     /** How far back the scan has had some needs. */
-    private static final class Reach {
+    private final class Reach {
         private final Supplier<List<Need>> needs;
         private int groups;
         private long oldest = Long.MAX_VALUE;
@@ -159,13 +176,13 @@ final class Search {
             this.needs = needs;
         }
 
-        void add(Part part, Usage usage) {
+        void add(Part part) {
             long recency = part.recency();
             boolean further = recency < oldest;
             oldest = Math.min(oldest, recency);
             groups++;
             if (groups == BROAD + 1 || (groups > BROAD && (further || Integer.bitCount(groups) == 1))) {
-                usage.note(needs.get(), oldest, groups, groups == BROAD + 1);
+                view.usage().note(needs.get(), new Usage.Scanned(oldest, groups, stripes()), groups == BROAD + 1);
             }
         }
     }

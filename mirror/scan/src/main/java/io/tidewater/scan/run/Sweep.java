@@ -132,6 +132,11 @@ final class Sweep implements Walk {
     }
 
     @Override
+    public void noteFound(Group group) {
+        wanted.noteFound();
+    }
+
+    @Override
     public synchronized long heldBytes() {
         return keepsBytes ? 0 : bytesAhead;
     }
@@ -190,7 +195,13 @@ final class Sweep implements Walk {
             int slice = slicesOpened++;
             if (listing.mayMatch(slice)) {
                 opening.add(CompletableFuture.supplyAsync(
-                        () -> listing.matching(slice, listing.view().passingGroups(listing.part(slice), keepsBytes)),
+                        () -> listing.matching(
+                                slice,
+                                listing.view()
+                                        .passingGroups(
+                                                listing.part(slice),
+                                                listing.filter().get(),
+                                                keepsBytes)),
                         environment.io()));
             }
         }
@@ -209,7 +220,7 @@ final class Sweep implements Walk {
                 listing.view().stretch(unfetched.subList(0, count), columns, wanted.oftenPasses(), keepsBytes);
         unfetched = unfetched.subList(count, unfetched.size());
         if (groups.getFirst().part() instanceof Part.Pending) {
-            groups.forEach(listing.view()::readMaskAhead);
+            groups.forEach(group -> group.readAhead(listing.view().lackingForMask(group)));
         }
         synchronized (this) {
             fetched.add(new Stretch(new ArrayDeque<>(groups), count, bytes, columns.size()));

@@ -244,7 +244,6 @@ public final class TableRows {
                 .map(Split.Slice::part)
                 .filter(part -> chosen.test(part) && filter.verdict(part) != Verdict.NONE)
                 .toList();
-        Predicate.Within keyTerm = view.keyTerm(filter);
         List<Group> groups = new ArrayList<>();
         for (List<Part> some : Lists.partition(parts, GROUPS_AHEAD)) {
             for (Part part : some) {
@@ -254,7 +253,7 @@ public final class TableRows {
                 view.readDeletesAhead(part);
             }
             for (Part part : some) {
-                for (Group group : view.groups(part, keyTerm)) {
+                for (Group group : view.groups(part, filter)) {
                     if (filter.verdict(group) != Verdict.NONE) {
                         groups.add(group);
                     }
@@ -310,7 +309,7 @@ public final class TableRows {
         Selection selection = Selection.all(group.rows());
         filter.retain(group, selection);
         if (!selection.isEmpty()) {
-            selection.remove(view.hidden(group));
+            view.removeHidden(group, selection);
         }
         if (!selection.isEmpty()) {
             int[] rows = selection.rows();

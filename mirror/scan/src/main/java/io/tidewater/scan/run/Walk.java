@@ -8,8 +8,11 @@ interface Walk {
     @Nullable
     Group next();
 
-    /** Some of the group's rows have passed the filter, so it needs its mask and its other columns. */
+    /** Some of the group's rows have passed the filter, so it needs its mask. */
     void notePassed(Group group);
+
+    /** Some of those are left, so it needs its other columns. */
+    void noteFound(Group group);
 
     /** What it has fetched ahead and no cache holds. */
     default long heldBytes() {

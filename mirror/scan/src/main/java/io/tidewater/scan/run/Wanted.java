@@ -12,10 +12,16 @@ final class Wanted {
     /** A request for one chunk costs about as much as the bytes of this many more. */
     private static final int GROUPS_PER_REQUEST = 16;
 
+    /** Old files may have only rows that are hidden, and new ones none. So it goes by about so many of the last groups. */
+    private static final int MEMORY = 4 * GROUPS_PER_REQUEST;
+
     private final List<Column> filtered;
     private final List<Column> all;
     private final AtomicInteger taken = new AtomicInteger();
-    private final AtomicInteger passed = new AtomicInteger();
+
+    // Each group takes one away, and adds a request's worth if it has rows that pass, or that are found.
+    private final AtomicInteger passed = new AtomicInteger(GROUPS_PER_REQUEST);
+    private final AtomicInteger found = new AtomicInteger(GROUPS_PER_REQUEST);
 
     Wanted(Split split) {
         filtered = split.filter()
@@ -37,11 +43,11 @@ final class Wanted {
     }
 
     List<Column> ahead() {
-        return oftenPasses() ? all : filtered;
+        return found.get() > 0 ? all : filtered;
     }
 
     boolean oftenPasses() {
-        return taken.get() < GROUPS_PER_REQUEST * (passed.get() + 1L);
+        return passed.get() > 0;
     }
 
     int taken() {
@@ -50,9 +56,19 @@ final class Wanted {
 
     void noteTaken() {
         taken.incrementAndGet();
+        add(passed, -1);
+        add(found, -1);
     }
 
     void notePassed() {
-        passed.incrementAndGet();
+        add(passed, GROUPS_PER_REQUEST);
+    }
+
+    void noteFound() {
+        add(found, GROUPS_PER_REQUEST);
+    }
+
+    private static void add(AtomicInteger credit, int more) {
+        credit.updateAndGet(before -> Math.clamp(before + more, -MEMORY, MEMORY));
     }
 }

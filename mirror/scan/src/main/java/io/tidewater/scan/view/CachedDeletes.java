@@ -6,8 +6,6 @@ import io.tidewater.scan.split.Part;
 import io.tidewater.table.state.DeleteVectors;
 import io.tidewater.table.state.Deletes;
 import io.tidewater.table.vector.Mask;
-import java.util.Arrays;
-import org.jspecify.annotations.Nullable;
 
 /** The deletes of target files. Those that are kept outside the log are fetched when first needed. */
 record CachedDeletes(Storage storage, DeleteVectors vectors) {
@@ -34,16 +32,5 @@ record CachedDeletes(Storage storage, DeleteVectors vectors) {
         if (part instanceof Part.Target target && !vectors.isAtHand(target.deletes())) {
             storage.readAhead(() -> stored(target));
         }
-    }
-
-    /** The deleted rows of a range, as bits that count from its start, or null if there are none. */
-    long @Nullable [] bits(Part.Target target, @Nullable Mask known, int from, int to) {
-        long[] stored = (known != null ? known : stored(target)).bits(from, to);
-        long[] recent = target.deletes().recent().bits(from, to);
-        if (stored == null || recent == null) {
-            return stored == null ? recent : stored;
-        }
-        Arrays.setAll(stored, word -> stored[word] | recent[word]);
-        return stored;
     }
 }

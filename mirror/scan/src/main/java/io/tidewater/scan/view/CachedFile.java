@@ -7,7 +7,6 @@ import io.tidewater.scan.cache.BoundedCache.Weighed;
 import io.tidewater.scan.cache.CachedBytes;
 import io.tidewater.scan.cache.FileBytes;
 import io.tidewater.scan.cache.Pieces;
-import io.tidewater.scan.split.KeySieve;
 import io.tidewater.table.codec.CorruptDataException;
 import io.tidewater.table.page.StringTable;
 import io.tidewater.table.parquet.ByteRange;
@@ -15,7 +14,6 @@ import io.tidewater.table.parquet.ByteSource;
 import io.tidewater.table.parquet.ColumnChunk;
 import io.tidewater.table.parquet.DataFile;
 import io.tidewater.table.parquet.EncodedFile;
-import io.tidewater.table.parquet.FileIndex;
 import io.tidewater.table.schema.Column;
 import io.tidewater.table.vector.BytesVector;
 import io.tidewater.table.vector.ColumnVector;
@@ -24,6 +22,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,13 +30,6 @@ import org.jspecify.annotations.Nullable;
  * pending segment or a target file, so its adoption into the target costs nothing.
  */
 public final class CachedFile {
-    private record Groups(List<CachedGroup> list, long retainedBytes) implements Weighed {
-        @Override
-        public void evicted() {
-            list.forEach(CachedGroup::release);
-        }
-    }
-
     /** @param strings by a column's id, the table that its codes are to be those of, if any */
     record Packing(Pieces pieces, IntFunction<@Nullable StringTable> strings, BooleanSupplier servesLookups) {
         /** Looking up more takes longer than decoding them, which a lookup of one row would wait for. */
@@ -52,8 +44,6 @@ public final class CachedFile {
         }
     }
 
-    private static final int BYTES_PER_GROUP = 512;
-
     /** Fewer rows stay as they are decoded, unless the heap has little room for them. */
     private static final int LEAST_PACKED_ROWS = 512;
 
@@ -67,10 +57,8 @@ public final class CachedFile {
     /** What S3 sends in a tenth of the time that it takes to answer. */
     private static final int BYTES_PER_MISS = 256 << 10;
 
-    /** Of its row groups. */
-    final KeySieve sieve = new KeySieve();
-
     private final DataFile description;
+    private final Column key;
     private final FileBytes bytes;
     private final BoundedCache memory;
 
@@ -78,18 +66,21 @@ public final class CachedFile {
     private final @Nullable Packing packing;
 
     private final BooleanSupplier recent;
-    private final Slot<Groups> groups;
+    private final Slot<FileGroups> groups;
     final Slot<KeyBloom> keyBloom;
     private final AtomicInteger misses = new AtomicInteger();
 
+    /** @param key the first column of its table's key */
     CachedFile(
             DataFile description,
+            Column key,
             FileBytes bytes,
             BoundedCache memory,
             @Nullable Packing packing,
             BooleanSupplier recent) {
         this.packing = packing;
         this.description = description;
+        this.key = key;
         this.bytes = bytes;
         this.memory = memory;
         this.recent = recent;
@@ -98,8 +89,9 @@ public final class CachedFile {
     }
 
     /** A file that was made on this node and is not in the store. */
-    public static CachedFile inMemory(EncodedFile file, BoundedCache memory) {
-        return new CachedFile(file.storedAs("memory"), ByteSource.of(file.bytes(), 0)::read, memory, null, () -> true);
+    static CachedFile inMemory(EncodedFile file, Column key, BoundedCache memory) {
+        return new CachedFile(
+                file.storedAs("memory"), key, ByteSource.of(file.bytes(), 0)::read, memory, null, () -> true);
     }
 
     public DataFile description() {
@@ -142,22 +134,23 @@ public final class CachedFile {
 
     /** The same file, with a cache of its own that lives only as long as its reader. */
     CachedFile apart(FileBytes source, Environment environment) {
-        return new CachedFile(description, source, new BoundedCache(Long.MAX_VALUE, environment), null, () -> false);
+        return new CachedFile(
+                description, key, source, new BoundedCache(Long.MAX_VALUE, environment), null, () -> false);
     }
 
     /** Its groups, which are not cached unless they were before. */
-    List<CachedGroup> peekGroups(boolean keepsBytes) {
-        Groups open = groups.peek();
+    FileGroups peekGroups(boolean keepsBytes) {
+        FileGroups open = groups.peek();
         if (open != null) {
-            return open.list;
+            return open;
         }
         var index = new ByteRange(description.indexOffset(), description.indexOffset() + description.indexLength());
         FileBytes source = keepsBytes || description.length() <= CachedBytes.BLOCK_BYTES
                 ? bytes
                 : bytes.passing(List.of(index), 1);
-        List<CachedGroup> list = open(source).list;
+        FileGroups passing = open(source);
         source.finish();
-        return list;
+        return passing;
     }
 
     /** Few ranges that hold the chunks. */
@@ -177,7 +170,9 @@ public final class CachedFile {
      * updates spans every key, so every lookup searches it, each in another group.
      */
     void noteMiss(List<Column> columns) {
-        List<ColumnChunk> chunks = groups().stream()
+        FileGroups all = groups();
+        List<ColumnChunk> chunks = IntStream.range(0, all.size())
+                .mapToObj(all::peek)
                 .flatMap(group -> group.lacking(columns).stream())
                 .toList();
         if ((long) misses.incrementAndGet() * BYTES_PER_MISS
@@ -193,8 +188,8 @@ public final class CachedFile {
         }
     }
 
-    List<CachedGroup> groups() {
-        return groups.get(() -> open(bytes)).list;
+    FileGroups groups() {
+        return groups.get(() -> open(bytes));
     }
 
     /** Bytes that fail their checksum are dropped from the cache, so that a repaired object is fetched again. */
@@ -214,11 +209,7 @@ public final class CachedFile {
         bytes.release();
     }
 
-    private Groups open(ByteSource source) {
-        FileIndex index = decode(_ -> FileIndex.read(description, source));
-        List<CachedGroup> list = index.rowGroups().stream()
-                .map(group -> new CachedGroup(this, group, false))
-                .toList();
-        return new Groups(list, index.retainedBytes() + (long) BYTES_PER_GROUP * list.size());
+    private FileGroups open(ByteSource source) {
+        return decode(_ -> new FileGroups(this, source, key));
     }
 }

@@ -10,11 +10,13 @@ import io.tidewater.scan.column.EqualityIndex;
 import io.tidewater.table.key.KeyEncoding;
 import io.tidewater.table.key.Keys;
 import io.tidewater.table.metalog.ChangeColumns;
+import io.tidewater.table.metalog.SortedChanges;
 import io.tidewater.table.parquet.ColumnChunk;
 import io.tidewater.table.parquet.RowGroup;
 import io.tidewater.table.schema.Column;
 import io.tidewater.table.schema.TableSchema;
 import io.tidewater.table.schema.ValueOrder;
+import io.tidewater.table.vector.Bits;
 import io.tidewater.table.vector.BytesVector;
 import io.tidewater.table.vector.ColumnVector;
 import io.tidewater.table.vector.Scratch;
@@ -22,7 +24,9 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The cached columns, indexes, keys and masks of one row group. Each is made on first use and evicted on its own. */
-final class CachedGroup {
+final class CachedGroup implements Weighed {
+    private static final int OWN_BYTES = 512;
+
     /** Building an index costs about as much as this many scans of the column. */
     private static final int SCANS_BEFORE_INDEX = 4;
 
@@ -67,6 +71,13 @@ final class CachedGroup {
 
     private record CachedKeys(Keys keys, long retainedBytes) implements Weighed {}
 
+    private record DeadRows(long @Nullable [] bits) implements Weighed {
+        @Override
+        public long retainedBytes() {
+            return bits == null ? 0 : (long) Long.BYTES * bits.length;
+        }
+    }
+
     private final CachedFile file;
     private final RowGroup layout;
     private final CachedFile.@Nullable Packing packing;
@@ -76,6 +87,7 @@ final class CachedGroup {
 
     private final Slot<CachedKeys> keys;
     private final Slot<MaskHistory> masks;
+    private final Slot<DeadRows> deadRows;
     private boolean finished;
     private volatile Columns columns = new Columns(new long[0], new ColumnSlots[0]);
 
@@ -87,14 +99,11 @@ final class CachedGroup {
         packing = file.packing(layout.rows());
         keys = file.newSlot();
         masks = file.newSlot();
+        deadRows = file.newSlot();
     }
 
     CachedFile file() {
         return file;
-    }
-
-    boolean isPassing() {
-        return borrowed != null;
     }
 
     RowGroup layout() {
@@ -132,7 +141,7 @@ final class CachedGroup {
     /** See {@link Group#finish}. */
     void finish() {
         if (borrowed != null) {
-            release();
+            evicted();
             borrowed.close();
             if (!finished) {
                 finished = true;
@@ -203,22 +212,57 @@ final class CachedGroup {
         return decoded == null ? null : decoded.keys;
     }
 
-    boolean hasMaskThrough(long batch) {
-        MaskHistory history = masks.peek();
-        return history != null && history.reaches(batch);
+    boolean hasKeys(TableSchema table) {
+        return keys.peek() != null || table.keyColumns().stream().allMatch(this::has);
+    }
+
+    boolean hasDeadRows() {
+        return deadRows.peek() != null;
+    }
+
+    /**
+     * The rows that its own segment hides, or null if there are none.
+     *
+     * @param stored its file as the node caches it, which a passing group's own is not
+     */
+    long @Nullable [] deadRows(TableSchema table, CachedFile stored) {
+        return deadRows.get(() -> new DeadRows(findDeadRows(table, stored))).bits;
+    }
+
+    private long @Nullable [] findDeadRows(TableSchema table, CachedFile stored) {
+        Keys own = keys(table);
+        var operations = (BytesVector) column(ChangeColumns.OPERATION).vector();
+        long[] dead = new SortedChanges(own, operations).deadRows().bits(0, layout.rows());
+        int last = layout.rows() - 1;
+        CachedGroup next =
+                layout.endRow() < file.description().rows() ? stored.groups().get(layout.index() + 1) : null;
+        if (next != null
+                && own.compare(last, next.layout.keys().min()) >= 0
+                && own.compare(last, next.keys(table), 0) == 0) {
+            dead = dead == null ? Bits.allocate(layout.rows()) : dead;
+            Bits.set(dead, last);
+        }
+        return dead;
     }
 
     MaskHistory masks() {
         return masks.get(() -> new MaskHistory(layout.rows()));
     }
 
-    void release() {
+    @Override
+    public long retainedBytes() {
+        return OWN_BYTES + layout.retainedBytes();
+    }
+
+    @Override
+    public void evicted() {
         for (ColumnSlots slots : columns.slots) {
             slots.values.clear();
             slots.index.clear();
         }
         keys.clear();
         masks.clear();
+        deadRows.clear();
     }
 
     ColumnVector read(Column column, Scratch numbers, Scratch strings) {

@@ -17,7 +17,8 @@ final class CutSegment {
     /** The segment must have changes up to the position. */
     static EncodedFile upTo(long position, CachedFile segment, TableSchema table) {
         List<Column> columns = ChangeColumns.of(table);
-        RowBlock all = RowBlock.concat(segment.groups().stream()
+        RowBlock all = RowBlock.concat(IntStream.range(0, segment.groups().size())
+                .mapToObj(segment.groups()::get)
                 .map(group -> new RowBlock(columns.stream()
                         .map(column -> group.column(column).vector())
                         .toList()))

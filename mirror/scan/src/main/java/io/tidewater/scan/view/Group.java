@@ -23,14 +23,12 @@ public final class Group implements Predicate.Rows {
     private final Part part;
     private final CachedGroup cached;
     private final @Nullable Mask passingDeletes;
-    private final @Nullable List<Keys> rewrites;
 
     Group(Part part, CachedGroup cached) {
-        this(part, cached, null, null);
+        this(part, cached, null);
     }
 
-    Group(Part part, CachedGroup cached, @Nullable Mask passingDeletes, @Nullable List<Keys> rewrites) {
-        this.rewrites = rewrites;
+    Group(Part part, CachedGroup cached, @Nullable Mask passingDeletes) {
         this.passingDeletes = passingDeletes;
         this.part = part;
         this.cached = cached;
@@ -140,12 +138,6 @@ public final class Group implements Predicate.Rows {
     @Nullable
     Mask passingDeletes() {
         return passingDeletes;
-    }
-
-    /** Of a passing group, all the keys of later segments that can replace its rows, if its stretch has listed them. */
-    @Nullable
-    List<Keys> rewrites() {
-        return rewrites;
     }
 
     @Override

@@ -5,44 +5,69 @@ import io.tidewater.scan.column.Selection;
 import io.tidewater.scan.column.ValueSet;
 import io.tidewater.table.key.KeyEncoding;
 import io.tidewater.table.key.KeyIntersection;
+import io.tidewater.table.key.KeyRange;
 import io.tidewater.table.key.Keys;
 import io.tidewater.table.schema.Column;
 import io.tidewater.table.schema.ColumnType;
 import io.tidewater.table.schema.TableSchema;
 import io.tidewater.table.schema.ValueOrder;
+import io.tidewater.table.vector.Bits;
 import java.util.BitSet;
 import java.util.List;
-import java.util.function.IntConsumer;
+import java.util.function.Consumer;
 
 /**
- * Finds the rows of a row group that have some keys. It unpacks only the rows that may: those whose first key column matches, if
- * that is an integer, or else the stretches whose first keys allow it. So the group's keys need not be kept on the heap.
+ * Finds the rows of a row group that have some keys. It unpacks only the selected rows, or those that may match if they are fewer: by
+ * their first key column, if that is an integer, or else by stretches. So the group's keys need not be kept on the heap.
  */
 final class KeySearch {
     /** The keys {@code [from, to)} of a sorted run. */
     record Probes(Keys keys, int from, int to) {
-        Keys slice() {
-            return keys.slice(from, to);
+        static void within(KeyRange range, Keys keys, Consumer<Probes> visitor) {
+            int from = keys.lowerBound(range.min());
+            if (from < keys.size() && keys.compare(from, range.max()) <= 0) {
+                visitor.accept(new Probes(keys, from, keys.upperBound(range.max())));
+            }
         }
     }
 
-    private static final int STRETCH_ROWS = 64;
+    private static final int STRETCH_ROWS = Long.SIZE;
+
+    /** Ruling rows out costs as much for each sought key as comparing so many. */
+    private static final int ROWS_PER_PROBE = 4;
 
     private KeySearch() {}
 
-    static void forEachRow(CachedGroup group, TableSchema table, List<Probes> sought, IntConsumer found) {
-        Keys all = group.isPassing() ? group.keys(table) : group.keysIfDecoded();
-        if (all != null) {
-            sought.forEach(probes -> KeyIntersection.forEachMatch(all, probes.keys, (row, _) -> found.accept(row)));
+    static void removeMatches(CachedGroup group, TableSchema table, List<Probes> sought, Selection selection) {
+        int selected = selection.count();
+        if (sought.isEmpty() || selected == 0) {
             return;
         }
-        group.readAhead(table.keyColumns());
-        Column first = table.keyColumns().getFirst();
-        int[] rows = leadsAsItIs(table, first) ? withLeads(group, first, sought) : inStretches(group, table, sought);
+        Keys all = group.keysIfDecoded();
+        if (all != null && selected > all.size() / 2) {
+            sought.forEach(probes -> KeyIntersection.forEachMatch(all, probes.keys, (row, _) -> selection.remove(row)));
+            return;
+        }
+        Selection suspects = selection;
+        if (all == null) {
+            group.readAhead(table.keyColumns());
+            long count =
+                    sought.stream().mapToLong(probes -> probes.to - probes.from).sum();
+            if (selected > Math.max(STRETCH_ROWS, ROWS_PER_PROBE * count)) {
+                Column first = table.keyColumns().getFirst();
+                suspects = selection.copy();
+                if (leadsAsItIs(table, first)) {
+                    group.column(first).retain(leadsOf(sought), suspects);
+                } else {
+                    retainStretches(group, table, sought, suspects);
+                }
+            }
+        }
+        int[] rows = suspects.rows();
         if (rows.length > 0) {
-            Keys keys = keysOf(group, table, rows);
+            Keys keys = all != null ? all.take(rows) : keysOf(group, table, rows);
             sought.forEach(
-                    probes -> KeyIntersection.forEachMatch(keys, probes.slice(), (row, _) -> found.accept(rows[row])));
+                    probes -> KeyIntersection.forEachMatch(keys, probes.keys, (row, _) -> selection.remove(rows[row])));
         }
     }
 
@@ -52,7 +77,7 @@ final class KeySearch {
                 && first.type().kind() != ColumnType.Kind.NUMERIC;
     }
 
-    private static int[] withLeads(CachedGroup group, Column first, List<Probes> sought) {
+    private static ValueSet leadsOf(List<Probes> sought) {
         ImmutableLongArray.Builder leads = ImmutableLongArray.builder();
         for (Probes probes : sought) {
             for (int probe = probes.from; probe < probes.to; probe++) {
@@ -61,9 +86,7 @@ final class KeySearch {
                 }
             }
         }
-        Selection rows = Selection.all(group.layout().rows());
-        group.column(first).retain(ValueSet.ofIntegers(leads.build().toArray()), rows);
-        return rows.rows();
+        return ValueSet.ofIntegers(leads.build().toArray());
     }
 
     static Keys keysOf(CachedGroup group, TableSchema table, int[] rows) {
@@ -73,7 +96,7 @@ final class KeySearch {
                         .toList());
     }
 
-    private static int[] inStretches(CachedGroup group, TableSchema table, List<Probes> sought) {
+    private static void retainStretches(CachedGroup group, TableSchema table, List<Probes> sought, Selection rows) {
         int size = group.layout().rows();
         int[] firstRows = new int[Math.ceilDiv(size, STRETCH_ROWS)];
         for (int stretch = 0; stretch < firstRows.length; stretch++) {
@@ -97,13 +120,8 @@ final class KeySearch {
                         : KeyIntersection.gallop(probes.keys, probe, probes.to, firsts, end);
             }
         }
-        int shortfall = stretches.get(firstRows.length - 1) ? firstRows.length * STRETCH_ROWS - size : 0;
-        int[] rows = new int[stretches.cardinality() * STRETCH_ROWS - shortfall];
-        for (int stretch = -1, at = 0; (stretch = stretches.nextSetBit(stretch + 1)) >= 0; ) {
-            for (int row = firstRows[stretch]; row < Math.min(size, firstRows[stretch] + STRETCH_ROWS); row++) {
-                rows[at++] = row;
-            }
-        }
-        return rows;
+        long[] words = Bits.allocate(size);
+        stretches.stream().forEach(stretch -> words[stretch] = -1);
+        rows.retain(words);
     }
 }

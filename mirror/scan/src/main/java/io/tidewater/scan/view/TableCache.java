@@ -2,6 +2,7 @@ package io.tidewater.scan.view;
 
 import com.google.common.collect.Collections2;
 import io.tidewater.base.Environment;
+import io.tidewater.scan.cache.BoundedCache.Slot;
 import io.tidewater.scan.cache.CachedBytes;
 import io.tidewater.scan.cache.Storage;
 import io.tidewater.scan.page.Coverage;
@@ -13,6 +14,7 @@ import io.tidewater.table.metalog.Segment;
 import io.tidewater.table.metalog.Truncation;
 import io.tidewater.table.page.StringTable;
 import io.tidewater.table.parquet.DataFile;
+import io.tidewater.table.schema.Column;
 import io.tidewater.table.schema.TableSchema;
 import io.tidewater.table.state.DeleteVectors;
 import io.tidewater.table.state.Feed;
@@ -45,6 +47,7 @@ public final class TableCache {
     /** A table is kept warm for this long after its last query. */
     private static final long IN_USE_NANOS = Duration.ofMinutes(10).toNanos();
 
+    private static final long SMALL_ROWS = 16_000_000;
     private static final int COVERAGES_KEPT = 24;
     private static final long LOOKUPS_NANOS = Duration.ofSeconds(30).toNanos();
     private static final long FEED_IN_USE_NANOS = Duration.ofMinutes(1).toNanos();
@@ -105,6 +108,7 @@ public final class TableCache {
     private final CachedDeletes deletes;
     private final CachedPages pages;
     private final Usage usage;
+    private final Slot<RewriteSieve> rewriteSieve;
     private final Map<Part.Identity, Known> files = new ConcurrentHashMap<>();
     private Recent targets = new Recent();
     private Recent feeds = new Recent();
@@ -113,6 +117,7 @@ public final class TableCache {
     private volatile long lookedUpNanos;
     private volatile long usedNanos;
     private volatile long leastRecency;
+    private volatile boolean isSmall = true;
     private long feedUsedNanos;
 
     TableCache(Storage storage, DeleteVectors vectors, IntFunction<@Nullable StringTable> strings) {
@@ -121,6 +126,7 @@ public final class TableCache {
         this.deletes = new CachedDeletes(storage, vectors);
         pages = new CachedPages(storage);
         usage = new Usage(storage.environment());
+        rewriteSieve = storage.memory().newSlot();
         packing = new CachedFile.Packing(storage.pieces(), strings, usage::hasFrequentLookups);
         noteQuery();
     }
@@ -157,6 +163,20 @@ public final class TableCache {
         return new TableView(table, rewrites, true, this, usage);
     }
 
+    Slot<RewriteSieve> rewriteSieve() {
+        return rewriteSieve;
+    }
+
+    /** Making one takes a few times as much. */
+    long mostSieveBytes() {
+        return storage.memory().roomBytes() / 16;
+    }
+
+    /** The old files of a large table have too many row groups, and too few changes in each. */
+    boolean keepsMasksOf(Part part) {
+        return isSmall || isRecent(part.recency());
+    }
+
     CachedDeletes deletes() {
         return deletes;
     }
@@ -186,6 +206,10 @@ public final class TableCache {
 
     public synchronized PartTree targetParts(Map<Long, TargetFile> targetFiles) {
         return targets.get(targetFiles, () -> {
+            isSmall = targetFiles.values().stream()
+                            .mapToLong(target -> target.file().rows())
+                            .sum()
+                    <= SMALL_ROWS;
             noteRecent(Collections2.transform(targetFiles.values(), TargetFile::lineage));
             return targetFiles.values().stream()
                     .sorted(ALIKE_TOGETHER)
@@ -272,12 +296,13 @@ public final class TableCache {
     }
 
     private CachedFile make(Part part, TableSchema table) {
+        Column key = table.keyColumns().getFirst();
         if (part instanceof Part.Feed feed && feed.step() instanceof Truncation truncation) {
-            return CachedFile.inMemory(Part.Feed.fileOf(truncation), storage.memory());
+            return CachedFile.inMemory(Part.Feed.fileOf(truncation), key, storage.memory());
         }
         if (part instanceof Part.Pending cut && cut.cutAfter() != Part.Pending.UNCUT) {
             CachedFile whole = file(Part.Feed.of(cut.segment()), table);
-            return CachedFile.inMemory(CutSegment.upTo(cut.cutAfter(), whole, table), storage.memory());
+            return CachedFile.inMemory(CutSegment.upTo(cut.cutAfter(), whole, table), key, storage.memory());
         }
         DataFile file = part.file();
         long recency = part.recency();
@@ -286,7 +311,7 @@ public final class TableCache {
         CachedBytes bytes = part instanceof Part.Pending
                 ? CachedBytes.sheltered(storage, file, recent)
                 : new CachedBytes(storage, file, recent);
-        return new CachedFile(file, bytes, storage.memory(), packing, recent);
+        return new CachedFile(file, key, bytes, storage.memory(), packing, recent);
     }
 
     /**
@@ -322,6 +347,7 @@ public final class TableCache {
             feeds = new Recent();
         }
         pages.sweep(true);
+        rewriteSieve.clear();
         all.forEach(known -> known.file.release());
     }
 

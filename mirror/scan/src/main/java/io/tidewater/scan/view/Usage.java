@@ -1,10 +1,17 @@
 package io.tidewater.scan.view;
 
 import io.tidewater.base.Environment;
+import io.tidewater.scan.column.Verdict;
+import io.tidewater.scan.split.Predicate;
+import io.tidewater.scan.split.Statistics;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.Comparator;
+import java.util.Deque;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What broad scans of one table have lately needed, and how far back in its history. New files within that reach are
@@ -33,49 +40,80 @@ public final class Usage {
         }
     }
 
-    /**
-     * @param reach the recency of the oldest part for which a scan had the need
-     * @param groups about the most row groups for which one scan had it
-     */
-    record Habit(long reach, int groups) {
-        private static final Habit NONE = new Habit(Long.MAX_VALUE, 0);
+    /** Enough for all stints of a few statements. */
+    private static final int STRIPES_KEPT = 16;
 
-        private Habit widenedTo(Habit other) {
-            return new Habit(Math.min(reach, other.reach), Math.max(groups, other.groups));
+    /**
+     * How far one scan has had some needs.
+     *
+     * @param reach the recency of the oldest part
+     * @param stripes its condition on the key, if it reads only this node's share
+     */
+    public record Scanned(long reach, int groups, Predicate.@Nullable Within stripes) {}
+
+    /**
+     * The furthest that any scan has had a need.
+     *
+     * @param shares the stripes of the last few scans, or none if they tend to read all keys
+     */
+    record Habit(long reach, int groups, List<Predicate.Within> shares) {
+        boolean reaches(Statistics rows) {
+            return rows.recency() >= reach
+                    && (shares.isEmpty() || shares.stream().anyMatch(share -> share.verdict(rows) != Verdict.NONE));
         }
+    }
+
+    /** What the scans of one period have needed. */
+    private static final class Period {
+        int scans;
+        int wholeScans;
+        long reach = Long.MAX_VALUE;
+        int groups;
     }
 
     /** The scans that had one need, in this period and the last. */
     private static final class Demand {
         long periodStart;
-        int scans;
-        int earlierScans;
         long earlierNanos;
-        Habit habit = Habit.NONE;
-        Habit earlierHabit = Habit.NONE;
+        Period current = new Period();
+        Period earlier = new Period();
+        final Deque<Predicate.Within> shares = new ArrayDeque<>();
 
         Demand(long now) {
             periodStart = now;
         }
 
         boolean isFrequent(long now) {
-            return at(now).earlierScans >= SCANS_PER_PERIOD
+            return at(now).earlier.wholeScans >= SCANS_PER_PERIOD / 2
                     && earlierNanos <= FREQUENT_NANOS
                     && now - periodStart <= FREQUENT_NANOS;
         }
 
         Demand at(long now) {
             long elapsed = now - periodStart;
-            if (elapsed > PERIOD_NANOS || scans >= SCANS_PER_PERIOD) {
-                boolean forgotten = elapsed > 2 * PERIOD_NANOS;
-                earlierScans = forgotten ? 0 : scans;
+            if (elapsed > PERIOD_NANOS || current.scans >= SCANS_PER_PERIOD) {
+                earlier = elapsed > 2 * PERIOD_NANOS ? new Period() : current;
+                current = new Period();
                 earlierNanos = elapsed;
-                earlierHabit = forgotten ? Habit.NONE : habit;
-                scans = 0;
-                habit = Habit.NONE;
                 periodStart = now;
             }
             return this;
+        }
+
+        void count(Predicate.@Nullable Within stripes) {
+            current.scans++;
+            if (stripes == null) {
+                current.wholeScans++;
+            } else if (shares.add(stripes) && shares.size() > STRIPES_KEPT) {
+                shares.remove();
+            }
+        }
+
+        Habit habit() {
+            return new Habit(
+                    Math.min(current.reach, earlier.reach),
+                    Math.max(current.groups, earlier.groups),
+                    current.wholeScans + earlier.wholeScans >= HABIT ? List.of() : List.copyOf(shares));
         }
     }
 
@@ -91,18 +129,20 @@ public final class Usage {
         lookups = new Demand(environment.nanoTime());
     }
 
-    /** @param recency that of the oldest of the groups for which the scan has had these needs so far */
-    public synchronized void note(Iterable<Need> needs, long recency, int groups, boolean firstOfScan) {
+    public synchronized void note(Iterable<Need> needs, Scanned scan, boolean firstOfScan) {
         long now = environment.nanoTime();
         for (Need need : needs) {
             Demand demand = demands.computeIfAbsent(need, _ -> new Demand(now)).at(now);
-            demand.scans += firstOfScan ? 1 : 0;
-            demand.habit = demand.habit.widenedTo(new Habit(recency, groups));
+            if (firstOfScan) {
+                demand.count(scan.stripes);
+            }
+            demand.current.reach = Math.min(demand.current.reach, scan.reach);
+            demand.current.groups = Math.max(demand.current.groups, scan.groups);
         }
     }
 
     synchronized void noteLookup() {
-        lookups.at(environment.nanoTime()).scans++;
+        lookups.at(environment.nanoTime()).count(null);
     }
 
     synchronized boolean hasFrequentLookups() {
@@ -118,8 +158,8 @@ public final class Usage {
         long now = environment.nanoTime();
         Map<Need, Habit> habits = new TreeMap<>(ORDER);
         demands.forEach((need, demand) -> {
-            if (demand.at(now).scans + demand.earlierScans >= HABIT) {
-                habits.put(need, demand.habit.widenedTo(demand.earlierHabit));
+            if (demand.at(now).current.scans + demand.earlier.scans >= HABIT) {
+                habits.put(need, demand.habit());
             }
         });
         return habits;

@@ -13,11 +13,13 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Prepares views before they are served, for a limited time. It only does early what a query would do on first touch,
@@ -146,19 +148,21 @@ public final class Warmer {
             if (budget < 0 || isOverdue()) {
                 return;
             }
-            List<Group> groups = view.groups(part);
+            List<Group> groups = List.copyOf(view.groups(part));
             if (part instanceof Part.Pending && caches.of(table.schema().id()).hasLookups()) {
                 view.makeKeyBloom(part);
             }
-            List<Column> needed = table.schema().columns().stream()
-                    .filter(column -> reaches(habits, new Need(Need.Kind.VALUES, column.id()), part))
-                    .toList();
-            view.readAhead(groups, needed);
-            for (Column column : needed) {
-                if (!isOverdue()) {
-                    budget -= (long) BYTES_PER_VALUE * part.rows();
-                    boolean indexed = reaches(habits, new Need(Need.Kind.INDEX, column.id()), part);
-                    groups.forEach(group -> prepare(group, column, indexed));
+            Map<Column, List<Group>> needed = new LinkedHashMap<>();
+            for (Column column : table.schema().columns()) {
+                needed.put(column, reached(habits.get(new Need(Need.Kind.VALUES, column.id())), groups));
+            }
+            needed.forEach((column, some) -> view.readAhead(some, List.of(column)));
+            for (Map.Entry<Column, List<Group>> entry : needed.entrySet()) {
+                Column column = entry.getKey();
+                Habit indexes = habits.get(new Need(Need.Kind.INDEX, column.id()));
+                for (Group group : isOverdue() ? List.<Group>of() : entry.getValue()) {
+                    budget -= (long) BYTES_PER_VALUE * group.rows();
+                    prepare(group, column, indexes != null && indexes.reaches(group));
                 }
             }
         }
@@ -166,12 +170,13 @@ public final class Warmer {
 
     /**
      * Brings the masks that the view's scans habitually need up to its position. One step over many batches costs less than a step for
-     * each, so only scans that come more often get many. One that picks a few groups from a long history gets about as many of the newest.
+     * each, so only scans that come more often get many, and a node's shares get none. One that picks a few groups from a long history
+     * gets about as many of the newest.
      */
     public void mask(TableParts table) {
         TableView view = caches.view(table.table());
         Habit habit = view.usage().habits().get(Need.MASKS);
-        if (habit == null) {
+        if (habit == null || !habit.shares().isEmpty()) {
             return;
         }
         int budget = Math.min(
@@ -188,9 +193,10 @@ public final class Warmer {
         }
     }
 
-    private static boolean reaches(Map<Need, Habit> habits, Need need, Part part) {
-        Habit habit = habits.get(need);
-        return habit != null && part.recency() >= habit.reach();
+    private static List<Group> reached(@Nullable Habit habit, List<Group> groups) {
+        return habit == null
+                ? List.of()
+                : groups.stream().filter(habit::reaches).toList();
     }
 
     private static void prepare(Group group, Column column, boolean indexed) {

@@ -38,6 +38,11 @@ public record RowGroup(String object, int index, int firstRow, int rows, KeyRang
         return firstRow + rows;
     }
 
+    /** Roughly the heap that it keeps alive. */
+    public long retainedBytes() {
+        return 200 + 160L * chunks.size();
+    }
+
     /** The size of its chunks together. */
     public int length() {
         return chunks.stream().mapToInt(ColumnChunk::length).sum();
