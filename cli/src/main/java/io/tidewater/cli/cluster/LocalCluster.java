@@ -228,7 +228,7 @@ public final class LocalCluster {
     /** The nodes that answer although {@link #down} cannot stop them, because {@code tidewater node} runs them. */
     public List<NodeStatus> runByOthers() {
         Set<String> ours = processes.running().keySet();
-        return ClusterStatus.collect(config).nodes().stream()
+        return ClusterStatus.collect(config, JoinedNodes.read(config)).nodes().stream()
                 .filter(node -> node.up() && !ours.contains(node.name()))
                 .toList();
     }
@@ -299,7 +299,12 @@ public final class LocalCluster {
 
     /** Like {@link ClusterStatus#collect}, with the process ids of nodes that run but do not answer. */
     public ClusterStatus status() {
-        return ClusterStatus.of(ClusterStatus.collect(config).nodes().stream()
+        return status(List.of());
+    }
+
+    /** With those of the joined nodes that answer. */
+    public ClusterStatus status(List<NodeSpec> joined) {
+        return ClusterStatus.of(ClusterStatus.collect(config, joined).nodes().stream()
                 .map(node -> withProcess(node, SILENT))
                 .toList());
     }

@@ -1,6 +1,7 @@
 package io.tidewater.cli.command;
 
 import io.tidewater.cli.cluster.Addresses;
+import io.tidewater.cli.cluster.JoinedNodes;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 
@@ -14,7 +15,7 @@ public final class EnvCommand implements Runnable {
 
     @Override
     public void run() {
-        new Addresses(folder.open().config())
+        new Addresses(JoinedNodes.withLiveQueryNodes(folder.open().config()))
                 .variables()
                 .forEach((name, value) -> System.out.println("export " + name + "=" + shellWord(value)));
     }

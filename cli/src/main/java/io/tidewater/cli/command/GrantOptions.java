@@ -6,6 +6,7 @@ import io.tidewater.base.ClusterConfig;
 import io.tidewater.base.Environment;
 import io.tidewater.base.UserError;
 import io.tidewater.cli.cluster.Addresses;
+import io.tidewater.cli.cluster.JoinedNodes;
 import io.tidewater.table.access.Grants;
 import io.tidewater.table.access.Selection;
 import java.sql.Connection;
@@ -284,7 +285,8 @@ final class GrantOptions {
     }
 
     private static Connection connect(ClusterConfig config) throws SQLException {
-        return DriverManager.getConnection(new Addresses(config).mirrorJdbcUrl("live", 0));
+        return DriverManager.getConnection(
+                new Addresses(JoinedNodes.withLiveQueryNodes(config)).mirrorJdbcUrl("live", 0));
     }
 
     /** Not from {@code tidewater.views}, which translates every view. */

@@ -12,6 +12,8 @@ import io.tidewater.cli.node.NodeHost;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -19,9 +21,13 @@ import picocli.CommandLine.Parameters;
 @Command(
         name = "node",
         description = "Runs one node in the foreground, for systemd or another supervisor.",
-        footer = {"%nExample:", "  tidewater node query-1 --config .tidewater/cluster.conf"})
+        footer = {
+            "%nExamples:",
+            "  tidewater node query-1 --config .tidewater/cluster.conf",
+            "  tidewater node extra-1 --config cluster.conf --role query --address 10.0.0.7:5432 --folder /var/cache/tw"
+        })
 public final class NodeCommand implements Callable<Integer> {
-    @Parameters(paramLabel = "NODE", description = "Its name in the cluster's file, such as query-1.")
+    @Parameters(paramLabel = "NODE", description = "Its name, such as query-1.")
     String name = "";
 
     @Option(
@@ -39,23 +45,30 @@ public final class NodeCommand implements Callable<Integer> {
     @Option(names = "--accept-data-loss", description = "Lets this node take the lead although it may be behind.")
     boolean acceptDataLoss;
 
+    @ArgGroup(exclusive = false)
+    @Nullable
+    JoinOptions join;
+
     @Option(names = "--print-java-options", hidden = true)
     boolean printJavaOptions;
 
     @Override
     public Integer call() {
-        ClusterConfig config = ConfigFile.read(file);
+        ClusterConfig listed = ConfigFile.read(file);
+        ClusterConfig config = join == null ? listed : join.addTo(listed, name);
         NodeSpec node = config.node(name);
         if (printJavaOptions) {
             JavaOptions.of(config, node).forEach(System.out::println);
         } else {
-            NodeHost.run(new NodeContext(
-                    config,
-                    node,
-                    acceptDataLoss,
-                    Environment.SYSTEM,
-                    new Metrics(Environment.SYSTEM),
-                    () -> listedNow(config)));
+            NodeHost.run(
+                    new NodeContext(
+                            config,
+                            node,
+                            acceptDataLoss,
+                            Environment.SYSTEM,
+                            new Metrics(Environment.SYSTEM),
+                            () -> listedNow(listed)),
+                    join != null);
         }
         return 0;
     }

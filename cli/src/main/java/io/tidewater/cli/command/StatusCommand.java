@@ -4,6 +4,7 @@ import io.tidewater.base.ClusterStatus;
 import io.tidewater.base.ClusterStatus.NodeStatus;
 import io.tidewater.base.Json;
 import io.tidewater.base.SourceStatus;
+import io.tidewater.cli.cluster.JoinedNodes;
 import io.tidewater.cli.cluster.LocalCluster;
 import io.tidewater.cli.cluster.PostgresMirror;
 import java.util.Locale;
@@ -26,7 +27,7 @@ public final class StatusCommand implements Callable<Integer> {
     @Override
     public Integer call() {
         LocalCluster cluster = folder.open();
-        ClusterStatus status = cluster.status();
+        ClusterStatus status = cluster.status(JoinedNodes.read(cluster.config()));
         if (json) {
             System.out.println(Json.text(status));
         } else {

@@ -8,6 +8,7 @@ import io.tidewater.base.Secret;
 import io.tidewater.base.Settings;
 import io.tidewater.base.UserError;
 import io.tidewater.cli.cluster.Addresses;
+import io.tidewater.cli.cluster.JoinedNodes;
 import io.tidewater.objects.Retries;
 import io.tidewater.objects.S3ObjectStore;
 import io.tidewater.pgwire.server.ScramVerifier;
@@ -150,8 +151,9 @@ public final class UserCommand {
         }
 
         void print(ClusterConfig config) {
-            System.out.println(
-                    "export TIDEWATER_LIVE_URL=" + EnvCommand.shellWord(new Addresses(config).liveUrl(name, password)));
+            System.out.println("export TIDEWATER_LIVE_URL="
+                    + EnvCommand.shellWord(
+                            new Addresses(JoinedNodes.withLiveQueryNodes(config)).liveUrl(name, password)));
             System.out.println("export TIDEWATER_CATALOG_TOKEN=" + EnvCommand.shellWord(token));
         }
     }

@@ -17,6 +17,7 @@ import io.tidewater.base.Json;
 import io.tidewater.base.Metrics;
 import io.tidewater.base.NodeContext;
 import io.tidewater.base.NodeReport;
+import io.tidewater.base.NodeSpec;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.net.HttpURLConnection;
@@ -47,15 +48,22 @@ final class AdminServer {
     private final ClusterConfig config;
     private final Supplier<NodeReport> report;
     private final BooleanSupplier isDraining;
+    private final Supplier<List<NodeSpec>> joined;
     private final Metrics metrics;
     private final PrometheusPage prometheus;
     private final MirrorFigures figures;
     private final ClientWaits waits = new ClientWaits(() -> PATIENCE, MOST_WAITING);
 
-    AdminServer(NodeContext context, Supplier<NodeReport> report, BooleanSupplier isDraining, MirrorFigures figures) {
+    AdminServer(
+            NodeContext context,
+            Supplier<List<NodeSpec>> joined,
+            Supplier<NodeReport> report,
+            BooleanSupplier isDraining,
+            MirrorFigures figures) {
         this.isDraining = isDraining;
         this.figures = figures;
         this.config = context.config();
+        this.joined = joined;
         this.metrics = context.metrics();
         this.prometheus = new PrometheusPage(metrics, report);
         this.report = report;
@@ -88,6 +96,7 @@ final class AdminServer {
             exchange.getResponseHeaders().set("Content-Type", reply.contentType());
             exchange.getResponseHeaders()
                     .set(AdminClient.CLUSTER_HEADER, config.id().toString());
+            exchange.getResponseHeaders().set(AdminClient.BUCKET_HEADER, AdminClient.bucket(config));
             exchange.sendResponseHeaders(reply.status(), reply.body().length);
             exchange.getResponseBody().write(reply.body());
         }
@@ -116,9 +125,10 @@ final class AdminServer {
         return switch (path) {
             case AdminClient.REPORT_PATH ->
                 Reply.ok(JSON, Json.bytes(report.get().with(metrics)));
+            case AdminClient.JOINED_PATH -> Reply.ok(JSON, Json.bytes(joined.get()));
             case "/health" -> health(report.get(), true);
             case "/metrics" -> Reply.ok(TEXT, prometheus.scrape().getBytes(UTF_8));
-            case "/status" -> Reply.ok(JSON, Json.bytes(ClusterStatus.collect(config)));
+            case "/status" -> Reply.ok(JSON, Json.bytes(ClusterStatus.collect(config, joined.get())));
             case "/tables" -> fromQueryNode(figures.tables());
             case "/statements" -> fromQueryNode(figures.statements());
             case "/", "/login" -> resource("status.html", "text/html; charset=utf-8");

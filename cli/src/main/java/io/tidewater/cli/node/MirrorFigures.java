@@ -58,7 +58,7 @@ final class MirrorFigures {
         T read(ResultSet row) throws SQLException;
     }
 
-    private final ClusterConfig config;
+    private final Supplier<ClusterConfig> config;
     private final Supplier<Optional<List<TableSize>>> tables =
             Suppliers.memoizeWithExpiration(this::readTables, Duration.ofSeconds(2));
     private final Supplier<Optional<List<StatementCost>>> statements =
@@ -68,7 +68,7 @@ final class MirrorFigures {
     private final Cache<String, AliasMask> masks =
             Caffeine.newBuilder().expireAfterWrite(Duration.ofMinutes(2)).build();
 
-    MirrorFigures(ClusterConfig config) {
+    MirrorFigures(Supplier<ClusterConfig> config) {
         this.config = config;
     }
 
@@ -121,7 +121,7 @@ final class MirrorFigures {
         patience.setProperty("sslResponseTimeout", "2000");
         patience.setProperty("socketTimeout", "15");
         try (Connection applied =
-                        DriverManager.getConnection(new Addresses(config).mirrorJdbcUrl("applied", 0), patience);
+                        DriverManager.getConnection(new Addresses(config.get()).mirrorJdbcUrl("applied", 0), patience);
                 Statement statement = applied.createStatement();
                 ResultSet rows = statement.executeQuery(sql)) {
             List<T> all = new ArrayList<>();

@@ -1,5 +1,6 @@
 package io.tidewater.cli.node;
 
+import io.tidewater.base.AdminClient;
 import io.tidewater.base.DiskWatch;
 import io.tidewater.base.Environment;
 import io.tidewater.base.Gauges;
@@ -9,11 +10,14 @@ import io.tidewater.base.Node;
 import io.tidewater.base.NodeContext;
 import io.tidewater.base.NodeFolder;
 import io.tidewater.base.NodeReport;
+import io.tidewater.base.NodeSpec;
 import io.tidewater.base.Processes;
 import io.tidewater.base.RetryPolicy;
 import io.tidewater.base.Role;
 import io.tidewater.base.Settings;
 import io.tidewater.base.Threads;
+import io.tidewater.base.UserError;
+import io.tidewater.cli.cluster.JoinedNodes;
 import io.tidewater.objects.CreateRace;
 import io.tidewater.objects.S3ObjectStore;
 import io.tidewater.objects.StoreException;
@@ -24,6 +28,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.DoubleAccumulator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -81,14 +86,28 @@ public final class NodeHost {
                         .sum());
     }
 
-    public static void run(NodeContext context) {
+    /** @param joins whether the cluster's file has no line for it */
+    public static void run(NodeContext given, boolean joins) {
         Threads.onFatalFailure(NodeHost::die);
-        var host = new NodeHost(context);
+        var host = new NodeHost(given);
+        var joinedNodes = new JoinedNodes(given.environment(), host.store, given.config());
+        NodeContext context = given.withJoined(joinedNodes::joined);
+        if (joins) {
+            requireFreeName(context, joinedNodes.awaitJoined(JoinedNodes.COLD_PATIENCE));
+        }
         // Micrometer wants its registries before the first figure.
-        var admin = new AdminServer(context, host::report, host::isDraining, new MirrorFigures(context.config()));
+        var admin = new AdminServer(
+                context,
+                () -> joinedNodes.awaitJoined(Duration.ofSeconds(1)),
+                host::report,
+                host::isDraining,
+                new MirrorFigures(() -> context.config().withOthers(joinedNodes.joined())));
         host.register(context.metrics());
         admin.listen(context);
         NodeFolder.claim(context.self());
+        if (joins) {
+            keepEntry(context, joinedNodes);
+        }
         if (context.config().nodes(Role.STORE).isEmpty() && context.self().role() != Role.QUERY) {
             host.testStore(context);
         }
@@ -106,7 +125,10 @@ public final class NodeHost {
                     LOG.warn("Thread {} failed while the node stopped.", thread.getName(), failure));
             host.noteHighest(context.metrics());
             // Stopping without closing is as safe as a crash, so a slow close is not waited for.
-            Environment.SYSTEM.await(CompletableFuture.runAsync(node::close, Environment.SYSTEM.io()), CLOSE_PATIENCE);
+            Executor threads = Environment.SYSTEM.io();
+            CompletableFuture<Void> left = CompletableFuture.runAsync(joinedNodes::leave, threads);
+            Environment.SYSTEM.await(CompletableFuture.runAsync(node::close, threads), CLOSE_PATIENCE);
+            Environment.SYSTEM.await(left, Duration.ofSeconds(1));
             Runtime.getRuntime().halt(0);
         }));
         try {
@@ -115,6 +137,34 @@ public final class NodeHost {
             Thread main = Thread.currentThread();
             main.getUncaughtExceptionHandler().uncaughtException(main, e);
         }
+    }
+
+    private static void requireFreeName(NodeContext context, List<NodeSpec> joined) {
+        for (NodeSpec other : joined) {
+            if (other.name().equals(context.self().name())
+                    && new AdminClient(context.config()).ask(other).join().up()) {
+                throw new UserError("%s is already running on %s. Give each node a name of its own."
+                        .formatted(other.name(), other.address()));
+            }
+        }
+    }
+
+    private static void keepEntry(NodeContext context, JoinedNodes joinedNodes) {
+        Thread.ofPlatform().name("renew-entry").daemon().start(() -> {
+            for (boolean hasFailed = false; ; ) {
+                try {
+                    joinedNodes.renew(context.self());
+                    hasFailed = false;
+                } catch (StoreException e) {
+                    if (!hasFailed) {
+                        LOG.warn(
+                                "Until it can write to the store, `status` may not show this node. {}", e.getMessage());
+                    }
+                    hasFailed = true;
+                }
+                context.environment().sleep(hasFailed ? Duration.ofSeconds(1) : JoinedNodes.RENEWAL);
+            }
+        });
     }
 
     /** A cluster on several machines never meets the test of {@code up}. The node starts meanwhile, since the store may be away. */

@@ -63,7 +63,11 @@ class AdminServerTest {
         var config = ClusterConfig.generate(TestNodes.onLoopback(Role.STORE, 1, directory), Map.of());
         var context = new NodeContext(config, config.nodes().getFirst(), false, Environment.SYSTEM);
         return new AdminServer(
-                        context, () -> new NodeReport(true, false, List.of()), () -> false, new MirrorFigures(config))
+                        context,
+                        List::of,
+                        () -> new NodeReport(true, false, List.of()),
+                        () -> false,
+                        new MirrorFigures(() -> config))
                 .listen(context);
     }
 

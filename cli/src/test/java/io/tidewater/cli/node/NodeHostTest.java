@@ -104,6 +104,6 @@ class NodeHostTest {
             IO.readln();
             Failure.valueOf(arguments[1]).cause.accept(main);
         });
-        NodeHost.run(new NodeContext(config, config.nodes().getFirst(), false, Environment.SYSTEM));
+        NodeHost.run(new NodeContext(config, config.nodes().getFirst(), false, Environment.SYSTEM), false);
     }
 }

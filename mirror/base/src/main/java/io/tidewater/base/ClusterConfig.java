@@ -6,10 +6,13 @@ import com.google.common.collect.Maps;
 import com.google.common.hash.Hashing;
 import java.util.EnumMap;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.UUID;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * A cluster's nodes, settings and secrets. {@link ConfigFile} reads and writes it.
@@ -113,6 +116,14 @@ public record ClusterConfig(UUID id, List<NodeSpec> nodes, Map<String, String> s
 
     public ClusterConfig withNodes(List<NodeSpec> replacement) {
         return new ClusterConfig(id, replacement, settings, secrets);
+    }
+
+    /** With those of these nodes whose names it lacks, the first of each name. */
+    public ClusterConfig withOthers(List<NodeSpec> others) {
+        Set<String> names = new HashSet<>();
+        return withNodes(Stream.concat(nodes.stream(), others.stream())
+                .filter(node -> names.add(node.name()))
+                .toList());
     }
 
     public ClusterConfig withSettings(Map<String, String> changes) {

@@ -5,6 +5,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -88,7 +89,17 @@ public record ClusterStatus(
 
     /** Asks every node, waiting two seconds at most. */
     public static ClusterStatus collect(ClusterConfig config) {
-        return new AdminClient(config).status();
+        return collect(config, List.of());
+    }
+
+    /** The same with some nodes that the file may lack. Those are free to go, so they count only while they answer. */
+    public static ClusterStatus collect(ClusterConfig config, List<NodeSpec> others) {
+        List<NodeStatus> all =
+                new AdminClient(config).ask(config.withOthers(others).nodes());
+        return of(IntStream.range(0, all.size())
+                .filter(at -> at < config.nodes().size() || all.get(at).up())
+                .mapToObj(all::get)
+                .toList());
     }
 
     public static ClusterStatus of(List<NodeStatus> nodes) {

@@ -11,6 +11,8 @@ import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.ToLongFunction;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -23,12 +25,23 @@ public final class Processes {
 
     private static final int SCHEDSTAT_BYTES = 64;
 
+    private static final Set<Process> CHILDREN = ConcurrentHashMap.newKeySet();
+
     private Processes() {}
 
-    /** This one, and those that it has started. */
+    /** Starts a process that counts among the {@link #family}. Asking the system for children would read all of {@code /proc}. */
+    public static Process start(ProcessBuilder builder) throws IOException {
+        CHILDREN.removeIf(child -> !child.isAlive());
+        Process process = builder.start();
+        CHILDREN.add(process);
+        return process;
+    }
+
+    /** This one, and those that it has {@linkplain #start started}. */
     public static Stream<ProcessHandle> family() {
         return Stream.concat(
-                Stream.of(ProcessHandle.current()), ProcessHandle.current().children());
+                Stream.of(ProcessHandle.current()),
+                CHILDREN.stream().filter(Process::isAlive).map(Process::toHandle));
     }
 
     /** With that of its children that have ended; zero once it has ended itself. */

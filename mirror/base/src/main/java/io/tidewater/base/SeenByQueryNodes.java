@@ -8,18 +8,22 @@ import java.util.concurrent.atomic.LongAccumulator;
 /** Asks the query nodes for their {@link HighestPosition}. A restore restarts every node, so each need answer only once. */
 public final class SeenByQueryNodes {
     private final AdminClient admin;
-    private final Set<NodeSpec> silent = ConcurrentHashMap.newKeySet();
+    private final NodeContext context;
+    private final Set<NodeSpec> heard = ConcurrentHashMap.newKeySet();
     private final LongAccumulator highest = new LongAccumulator(Math::max, 0);
     private final LongAccumulator applied = new LongAccumulator(Math::max, 0);
 
-    public SeenByQueryNodes(ClusterConfig config) {
-        admin = new AdminClient(config);
-        silent.addAll(config.nodes(Role.QUERY));
+    public SeenByQueryNodes(NodeContext context) {
+        this.context = context;
+        admin = new AdminClient(context.config());
     }
 
     /** Asks those that have yet to answer, and does not wait. */
     public CompletableFuture<Void> ask() {
-        return CompletableFuture.allOf(silent.stream().map(this::ask).toArray(CompletableFuture<?>[]::new));
+        return CompletableFuture.allOf(context.others(Role.QUERY)
+                .filter(node -> !heard.contains(node))
+                .map(this::ask)
+                .toArray(CompletableFuture<?>[]::new));
     }
 
     private CompletableFuture<Void> ask(NodeSpec node) {
@@ -29,7 +33,7 @@ public final class SeenByQueryNodes {
                 applied.accumulate(
                         answer.gauges().getOrDefault(Gauges.HIGHEST_APPLIED, 0).longValue());
                 highest.accumulate(seen.longValue());
-                silent.remove(node);
+                heard.add(node);
             }
         });
     }

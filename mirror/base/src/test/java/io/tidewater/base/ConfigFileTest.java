@@ -43,6 +43,31 @@ class ConfigFileTest {
     }
 
     @Test
+    void variablesGiveValuesAndStayInTheFileUntilThoseChange() throws IOException {
+        Files.writeString(
+                file,
+                Files.readString(file)
+                        .replace("127.0.0.1:10000", "${HOST}:10000")
+                        .replace("a=b#c", "${SECRET}$${SECRET}")
+                        .replace("= 2s", "= ${INTERVAL}")
+                        .replace(config.secret(Secret.CLUSTER_KEY), "${SECRET}"));
+        Map<String, String> variables = Map.of("HOST", "db1", "SECRET", "s$1\\ #${HOST}", "INTERVAL", "3s");
+        ClusterConfig read = ConfigFile.read(file, variables);
+        assertThat(read.node("query-1").address()).isEqualTo("db1:10000");
+        assertThat(read.secret(Secret.CLUSTER_KEY)).isEqualTo(variables.get("SECRET"));
+        assertThat(read.get(Settings.SOURCE_URL)).contains(":" + variables.get("SECRET") + "${SECRET}@");
+        assertThat(read.get(Settings.APPLY_INTERVAL)).isEqualTo(Duration.ofSeconds(3));
+
+        ClusterConfig changed = read.withSettings(Map.of("apply.interval", "4s"));
+        ConfigFile.write(file, changed, variables);
+        assertThat(ConfigFile.read(file, variables)).isEqualTo(changed);
+        assertThat(Files.readString(file)).contains("${HOST}:10000").doesNotContain("s$1", "INTERVAL");
+        assertThatThrownBy(() -> ConfigFile.read(file, Map.of("SECRET", "s")))
+                .isInstanceOf(UserError.class)
+                .hasMessageContaining("node.query-1 needs the environment variable HOST");
+    }
+
+    @Test
     void writesNothingThatItWouldNotReadBack() {
         for (String value : List.of("\"Invoices\"", "a #b", "a\nb")) {
             assertThatThrownBy(() -> ConfigFile.write(file, config.withSettings(Map.of("source.allow_tables", value))))

@@ -58,6 +58,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.Executors;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -84,9 +85,13 @@ public final class MirrorFollower implements Mirror, AutoCloseable {
      * How a follower takes part in agreement.
      *
      * @param wantsSeat if not, it is only ever the members' client
-     * @param hasPeers whether the cluster has other query nodes
+     * @param hasPeers whether the cluster has other query nodes just now
      */
-    public record Peering(Member self, Peers peers, boolean wantsSeat, boolean hasPeers) {}
+    public record Peering(Member self, Peers peers, boolean wantsSeat, BooleanSupplier hasPeers) {
+        public Peering(Member self, Peers peers, boolean wantsSeat, boolean hasPeers) {
+            this(self, peers, wantsSeat, () -> hasPeers);
+        }
+    }
 
     private record Agreeing(Agreement agreement, MembershipKeeper keeper, AgreedReads reads) {}
 
@@ -126,7 +131,8 @@ public final class MirrorFollower implements Mirror, AutoCloseable {
                     log,
                     follower::readHeads,
                     given.wantsSeat,
-                    () -> given.hasPeers && follower.serves(live -> !live.hasNoEntry()),
+                    given.hasPeers,
+                    () -> follower.serves(live -> !live.hasNoEntry()),
                     environment);
             return new Agreeing(agreement, keeper, new AgreedReads(follower, reads, agreement, keeper, environment));
         });
@@ -145,16 +151,14 @@ public final class MirrorFollower implements Mirror, AutoCloseable {
                 port.self(),
                 port.peers(),
                 context.get(Settings.QUERY_AGREEMENT).equals("on"),
-                context.config().nodes(Role.QUERY).size() > 1);
+                () -> context.others(Role.QUERY).findAny().isPresent());
         var options = FollowerOptions.of(context);
         var mirror = new MirrorFollower(environment, store, context.config().id(), options, Optional.of(peering));
         mirror.startFrom(
                 new Position(new HighestPosition(context).value()),
                 new Position(HighestPosition.applied(context).value()),
                 context.config());
-        if (peering.hasPeers) {
-            mirror.askPeers(new SeenByQueryNodes(context.config()));
-        }
+        mirror.askPeers(new SeenByQueryNodes(context));
         mirror.register(context.metrics());
         port.serve(mirror::answer);
         Duration purgeWithin = context.get(Settings.TABLES_PURGE_WITHIN);

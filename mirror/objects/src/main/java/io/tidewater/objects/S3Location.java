@@ -1,5 +1,8 @@
 package io.tidewater.objects;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.hash.Hashing;
 import io.tidewater.base.ClusterConfig;
 import io.tidewater.base.ClusterTls;
 import io.tidewater.base.Role;
@@ -48,6 +51,20 @@ public record S3Location(List<URI> endpoints, String region, String bucket, Stri
         }
         String path = Objects.requireNonNullElse(parts.group(2), "");
         return new S3Location(endpoints, region, parts.group(1), path.isEmpty() ? "" : path + "/");
+    }
+
+    /** One for each way to the cluster's bucket. Nodes that have one in common read the same bucket. */
+    public static List<String> digestsOfAddresses(ClusterConfig config) {
+        String url = config.get(Settings.STORE_URL);
+        List<String> ways = of(config).endpoints.stream()
+                .map(endpoint -> url + " " + endpoint)
+                .toList();
+        return (ways.isEmpty() ? List.of(url) : ways)
+                .stream().map(S3Location::digest).toList();
+    }
+
+    public static String digest(String text) {
+        return Hashing.sha256().hashString(text, UTF_8).toString().substring(0, 16);
     }
 
     /** The region that the chosen AWS profile names. */

@@ -9,7 +9,6 @@ import io.tidewater.base.Metrics;
 import io.tidewater.base.Node;
 import io.tidewater.base.NodeContext;
 import io.tidewater.base.NodeReport;
-import io.tidewater.base.NodeSpec;
 import io.tidewater.base.Secret;
 import io.tidewater.base.Settings;
 import io.tidewater.base.Threads;
@@ -41,11 +40,9 @@ import io.tidewater.table.access.SourceAccess;
 import io.tidewater.table.state.MirrorState;
 import java.time.Duration;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Follows the mirror in the store, and answers SQL about it over the PostgreSQL protocol. */
@@ -89,8 +86,7 @@ public final class QueryNode implements Node {
         engine.refuseOverload(context.get(Settings.QUERY_OVERLOAD_WAIT));
         shapes = new MaintainedQueries(mirror, store, context.environment(), Policy.of(context));
         shapes.register(context.metrics());
-        Supplier<ClusterStatus> status = Suppliers.memoizeWithExpiration(
-                () -> ClusterStatus.collect(config.withNodes(nodesNow(context))), STATUS_AGE);
+        Supplier<ClusterStatus> status = Suppliers.memoizeWithExpiration(() -> collectStatus(context), STATUS_AGE);
         users = new Users(
                 context.config().secret(Secret.OWNER_PASSWORD),
                 new AccessStore(store, context),
@@ -116,6 +112,7 @@ public final class QueryNode implements Node {
                 backend,
                 backend.workload(),
                 peerPort,
+                peers,
                 QueryBackend.sessionThreads(),
                 () -> mirror.report().serving());
         shedding = new Shedding(context, server, mirror, peers, this::ownReport, warmUp::rehearsesForBusyPeer);
@@ -188,16 +185,13 @@ public final class QueryNode implements Node {
     }
 
     /** A query node that was added on another machine may be in no file here. */
-    private List<NodeSpec> nodesNow(NodeContext context) {
-        List<NodeSpec> listed = context.listedNow().get();
-        Set<String> named = Stream.concat(listed.stream(), config.nodes().stream())
-                .map(NodeSpec::name)
-                .collect(Collectors.toSet());
-        return Stream.concat(
-                        listed.stream(),
-                        peers.known().stream()
-                                .filter(peer -> !named.contains(peer.name()))
-                                .map(PeerAddress::node))
-                .toList();
+    private ClusterStatus collectStatus(NodeContext context) {
+        return ClusterStatus.collect(
+                config.withNodes(context.listedNow().get()),
+                Streams.concat(
+                                context.joined().get().stream(),
+                                Stream.of(context.self()),
+                                peers.known().stream().map(PeerAddress::node))
+                        .toList());
     }
 }

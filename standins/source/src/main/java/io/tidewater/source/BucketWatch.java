@@ -41,7 +41,7 @@ final class BucketWatch {
         this.environment = context.environment();
         this.store = store;
         mirror = context.config().id();
-        readers = new SeenByQueryNodes(context.config());
+        readers = new SeenByQueryNodes(context);
         dueNanos = environment.nanoTime();
     }
 

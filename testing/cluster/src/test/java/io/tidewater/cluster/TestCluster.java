@@ -10,6 +10,7 @@ import io.tidewater.base.ClusterStatus.NodeStatus;
 import io.tidewater.base.Environment;
 import io.tidewater.base.NodeSpec;
 import io.tidewater.base.PortClaims;
+import io.tidewater.base.Role;
 import io.tidewater.cli.cluster.Addresses;
 import io.tidewater.cli.cluster.LocalCluster;
 import io.tidewater.testkit.ResultRows;
@@ -64,6 +65,7 @@ public final class TestCluster implements AutoCloseable {
     }
 
     private final Path dir;
+    private final List<Process> joined = new ArrayList<>();
 
     /** The claim of {@code up} would end with that command, and another test's cluster could then take a stopped node's ports. */
     private OptionalInt claimedPort = OptionalInt.empty();
@@ -134,6 +136,29 @@ public final class TestCluster implements AutoCloseable {
         var builder = new ProcessBuilder(line);
         builder.environment().putAll(NodeCompiler.variables());
         return execute(builder);
+    }
+
+    /** Starts a node that has no line in the file, on the nth ports after those of the last that has. Closing the cluster kills it. */
+    public Process join(String name, Role role, int nth) throws IOException {
+        int port = local().config().nodes().getLast().port() + nth * NodeSpec.PORTS;
+        var builder = new ProcessBuilder(
+                ROOT.resolve("tidewater").toString(),
+                "node",
+                name,
+                "--config",
+                local().configFile().toString(),
+                "--role",
+                role.toString(),
+                "--address",
+                "127.0.0.1:" + port,
+                "--folder",
+                dir.resolve("joined-" + nth).toString());
+        builder.environment().putAll(NodeCompiler.variables());
+        Process process = builder.redirectErrorStream(true)
+                .redirectOutput(dir.resolve("logs/joined-%d.log".formatted(nth)).toFile())
+                .start();
+        joined.add(process);
+        return process;
     }
 
     /** Runs any program with the variables of {@code tidewater env}. */
@@ -232,6 +257,7 @@ public final class TestCluster implements AutoCloseable {
 
     @Override
     public void close() {
+        joined.forEach(process -> process.destroyForcibly().onExit().join());
         if (LocalCluster.exists(dir)) {
             local().killAll();
         }

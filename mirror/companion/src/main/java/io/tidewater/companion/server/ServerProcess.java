@@ -82,7 +82,7 @@ final class ServerProcess implements AutoCloseable {
                 new ProcessBuilder(command).directory(folder.getRoot().toFile()).redirectErrorStream(true);
         builder.environment().clear();
         builder.environment().put("PATH", "/usr/bin:/bin");
-        supervisor = builder.start();
+        supervisor = Processes.start(builder);
         Thread.ofPlatform().daemon().name("companion").start(this::watch);
         LOG.info("Starting the companion from {} in {}", programs.folder(), folder);
     }

@@ -210,7 +210,7 @@ public final class WorkerProcess implements AutoCloseable {
                                 .splitToStream(System.getProperty("java.class.path"))
                                 .map(entry -> Path.of(entry).toAbsolutePath().toString())
                                 .collect(Collectors.joining(File.pathSeparator)));
-        return builder.start();
+        return Processes.start(builder);
     }
 
     private void accept(ServerSocketChannel listener, LinkPool links, long pid) {

@@ -136,6 +136,11 @@ public record Membership(
         return new Membership(number + 1, founded, settled, joining, true, watched, List.of(), List.of());
     }
 
+    /** Only for the lone member, which has finished a round under it. Whoever would replace it needs the same place in the log. */
+    Membership closing() {
+        return unwatched(number + 1, founded, settled, List.of());
+    }
+
     /** For fewer than three members, of which none is outgoing. Any one of so few must know every read. */
     Membership joinedBy(Member newcomer) {
         return new Membership(

@@ -80,6 +80,7 @@ public final class MembershipKeeper {
     private final Runnable readHeads;
     private final Environment environment;
     private final boolean wantsSeat;
+    private final BooleanSupplier hasPeers;
     private final BooleanSupplier mayBeReplaced;
     private volatile long refusedUntilNanos;
     private volatile boolean hasSettled;
@@ -97,21 +98,24 @@ public final class MembershipKeeper {
 
     /**
      * @param readHeads raises the marks to the heads of the logs in the store
-     * @param mayBeReplaced whether there are other nodes that could take over from this one
+     * @param hasPeers whether the cluster has other query nodes
+     * @param isWorthReplacing whether another node would have anything to serve in this one's place
      */
     public MembershipKeeper(
             Agreement agreement,
             MembershipLog log,
             Runnable readHeads,
             boolean wantsSeat,
-            BooleanSupplier mayBeReplaced,
+            BooleanSupplier hasPeers,
+            BooleanSupplier isWorthReplacing,
             Environment environment) {
         this.agreement = agreement;
         self = agreement.self();
         this.log = log;
         this.readHeads = readHeads;
         this.wantsSeat = wantsSeat;
-        this.mayBeReplaced = mayBeReplaced;
+        this.hasPeers = hasPeers;
+        mayBeReplaced = () -> hasPeers.getAsBoolean() && isWorthReplacing.getAsBoolean();
         this.environment = environment;
         refusedUntilNanos = environment.nanoTime();
         seatsFullNanos = environment.nanoTime() - SEAT_KEPT.toNanos();
@@ -160,6 +164,7 @@ public final class MembershipKeeper {
                 ? (stall.isPresent() ? mend(stall.get()) : tidy(now))
                         .or(() -> enter(now))
                         .or(() -> open(now))
+                        .or(() -> close(now))
                 : Optional.empty();
         Duration period = stall.isPresent() ? LOOK_PERIOD_WHEN_STALLED : LOOK_PERIOD;
         if (change.isPresent()) {
@@ -328,6 +333,17 @@ public final class MembershipKeeper {
         boolean isDue = (now.spare() > 0 && !failed.isEmpty()) || !now.equals(agreement.membership());
         return isDue && now.settled().contains(self) && now.outgoing().isEmpty() && failed.size() <= now.spare()
                 ? Optional.of(now.without(failed, false))
+                : Optional.empty();
+    }
+
+    /** A member that has become the cluster's only query node stops looking at the store for each read. */
+    private Optional<Membership> close(Membership now) {
+        return now.replaceable()
+                        && now.members().equals(List.of(self))
+                        && now.outgoing().isEmpty()
+                        && agreement.hasAgreedUnder(now)
+                        && !hasPeers.getAsBoolean()
+                ? Optional.of(now.closing())
                 : Optional.empty();
     }
 

@@ -1,10 +1,6 @@
 package io.tidewater.follow.agree;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import com.google.common.hash.Hashing;
 import io.tidewater.base.ClusterConfig;
-import io.tidewater.base.Settings;
 import io.tidewater.objects.CreateResult;
 import io.tidewater.objects.ObjectStore;
 import io.tidewater.objects.S3Location;
@@ -43,7 +39,7 @@ public final class PeerTls {
     private static final String PROBES = "pins/probes/";
     private static final int PATIENCE_MILLIS = 5000;
 
-    static final class OtherBucket extends IOException {
+    public static final class OtherBucket extends IOException {
         private static final long serialVersionUID = 1;
 
         private OtherBucket() {
@@ -61,16 +57,7 @@ public final class PeerTls {
     public PeerTls(SSLContext context, ClusterConfig config, ObjectStore store) {
         this.context = context;
         this.store = store;
-        String url = config.get(Settings.STORE_URL);
-        List<String> ways = S3Location.of(config).endpoints().stream()
-                .map(endpoint -> url + " " + endpoint)
-                .toList();
-        addresses = (ways.isEmpty() ? List.of(url) : ways)
-                .stream().map(PeerTls::digest).toList();
-    }
-
-    private static String digest(String text) {
-        return Hashing.sha256().hashString(text, UTF_8).toString().substring(0, 16);
+        addresses = S3Location.digestsOfAddresses(config);
     }
 
     /** Shakes hands over a connection that this node has made. */
@@ -138,7 +125,7 @@ public final class PeerTls {
     /** The other end of {@link #sharesBucketWith}. */
     void answer(InputStream request, OutputStream reply) throws IOException {
         var out = new DataOutputStream(reply);
-        out.writeUTF(digest(addresses.toString()));
+        out.writeUTF(S3Location.digest(addresses.toString()));
         out.flush();
         String name = new DataInputStream(request).readUTF();
         try {

@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkState;
 
 import io.tidewater.base.Environment;
 import io.tidewater.base.NodeContext;
+import io.tidewater.base.NodeSpec;
 import io.tidewater.base.Role;
 import io.tidewater.base.Threads;
 import io.tidewater.base.peer.CallKind;
@@ -19,9 +20,11 @@ import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
@@ -35,7 +38,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Keeps this node connected to each query node that its file lists, that calls it, or that a peer names. A node of a release
+ * Keeps this node connected to each query node that its file lists, that has joined, that calls it, or that a peer names. A node of a release
  * that takes no such calls hangs up, and so counts as absent.
  */
 public final class LinkedPeers implements QueryPeers, AutoCloseable {
@@ -59,6 +62,7 @@ public final class LinkedPeers implements QueryPeers, AutoCloseable {
 
     private final PeerAddress self;
     private final PeerTls tls;
+    private final Supplier<List<NodeSpec>> joined;
     private final Environment environment;
     private final Map<String, Dialler> diallers = new ConcurrentSkipListMap<>();
     private final Map<Integer, AnsweringEnd.Offer> offers = new ConcurrentHashMap<>();
@@ -75,6 +79,7 @@ public final class LinkedPeers implements QueryPeers, AutoCloseable {
     public LinkedPeers(NodeContext context, PeerPort port) {
         self = PeerAddress.of(context.self());
         tls = port.tls();
+        joined = context.joined();
         environment = context.environment();
         port.offer(GREETING, (in, out) -> answer(new DataInputStream(in), new DataOutputStream(out)));
         context.config().nodes(Role.QUERY).forEach(node -> learnOf(PeerAddress.of(node), true));
@@ -94,7 +99,10 @@ public final class LinkedPeers implements QueryPeers, AutoCloseable {
 
     @Override
     public List<PeerAddress> known() {
-        return diallers.values().stream().map(dialler -> dialler.address).toList();
+        return diallers.values().stream()
+                .filter(dialler -> dialler.peer != null || !(dialler.readsOtherBucket || dialler.hasLeft))
+                .map(dialler -> dialler.address)
+                .toList();
     }
 
     @Override
@@ -126,6 +134,14 @@ public final class LinkedPeers implements QueryPeers, AutoCloseable {
     }
 
     private void watch() {
+        Set<String> present = new HashSet<>();
+        for (NodeSpec node : joined.get()) {
+            if (node.role() == Role.QUERY) {
+                learnOf(PeerAddress.of(node), false);
+                present.add(node.name());
+            }
+        }
+        diallers.forEach((name, dialler) -> dialler.noteEntry(present.contains(name)));
         List<LinkedPeer> peers = linked();
         peers.forEach(LinkedPeer::hangUpIfLongSilent);
         long nearest = peers.stream()
@@ -181,12 +197,21 @@ public final class LinkedPeers implements QueryPeers, AutoCloseable {
     private final class Dialler {
         private final boolean listed;
         private volatile PeerAddress address;
+        private volatile boolean readsOtherBucket;
+        private volatile boolean hasLeft;
+        private boolean hadEntry;
         private volatile @Nullable LinkedPeer peer;
         private volatile CompletableFuture<Void> woken = new CompletableFuture<>();
 
         Dialler(PeerAddress address, boolean listed) {
             this.address = address;
             this.listed = listed;
+        }
+
+        /** Whether it is among the nodes that have joined. */
+        void noteEntry(boolean hasEntry) {
+            hadEntry |= hasEntry;
+            hasLeft = hadEntry && !hasEntry && !listed;
         }
 
         void wake() {
@@ -199,11 +224,13 @@ public final class LinkedPeers implements QueryPeers, AutoCloseable {
                 try (var brief = new CallingEnd(address, tls, introduction(Traffic.BRIEF));
                         var bulk = new CallingEnd(address, tls, introduction(Traffic.BULK))) {
                     failures = 0;
+                    readsOtherBucket = false;
                     meet(brief.peer());
                     use(new LinkedPeer(brief, bulk, environment, () -> patienceNanos));
                 } catch (IOException e) {
                     LOG.debug("Cannot connect to {}", address, e);
                     failures++;
+                    readsOtherBucket |= e instanceof PeerTls.OtherBucket;
                     environment.await(woken, RETRY_PAUSE);
                 }
             }

@@ -37,6 +37,7 @@ final class AgreementSimulation {
 
     private final SplittableRandom random;
     private final long seed;
+    private final boolean missesPeers;
     private final MemoryStore store = new MemoryStore();
     private final MembershipLog operatorsLog;
     private final PriorityQueue<Event> events =
@@ -49,7 +50,8 @@ final class AgreementSimulation {
     private long millis;
     private long scheduled;
 
-    private AgreementSimulation(long seed) {
+    private AgreementSimulation(long seed, boolean missesPeers) {
+        this.missesPeers = missesPeers;
         this.seed = seed;
         order = new ReadOrder(seed);
         random = new SplittableRandom(seed);
@@ -64,7 +66,12 @@ final class AgreementSimulation {
     }
 
     static Outcome run(long seed) {
-        return new AgreementSimulation(seed).run();
+        return new AgreementSimulation(seed, false).run();
+    }
+
+    /** The same, where each node takes itself for the cluster's only one half of the time. */
+    static Outcome runMissingPeers(long seed) {
+        return new AgreementSimulation(seed, true).run();
     }
 
     private Outcome run() {
@@ -185,7 +192,13 @@ final class AgreementSimulation {
             var log = new MembershipLog(ownStore, this);
             agreement = new Agreement(self, List.of(tail), this::call, log, this);
             keeper = new MembershipKeeper(
-                    agreement, log, () -> order.readHead(tail), random.nextInt(12) > 0, () -> true, this);
+                    agreement,
+                    log,
+                    () -> order.readHead(tail),
+                    random.nextInt(12) > 0,
+                    () -> !(missesPeers && isStormy() && (millis / 400 + address) % 2 == 0),
+                    () -> true,
+                    this);
             repeat(PULSE, keeper::pulse);
             repeat(PULSE, this::keep);
             repeat(2 * PULSE, this::read);

@@ -23,6 +23,11 @@ class AgreementSimulationTest {
     }
 
     @Test
+    void noReadGoesBackWhileNodesTakeThemselvesForTheOnlyOne() {
+        assertHolds(SEEDS / 3, AgreementSimulation::runMissingPeers, 500);
+    }
+
+    @Test
     void aSeedRepeatsExactly() {
         assertThat(AgreementSimulation.run(1)).isEqualTo(AgreementSimulation.run(1));
     }

@@ -48,7 +48,8 @@ class AgreementTest {
             var self = new Member(name, environment.newId(), name, 0, List.of(claim));
             var log = new MembershipLog(watched(), environment);
             agreement = new Agreement(self, List.of(tail), AgreementTest.this::call, log, environment);
-            keeper = new MembershipKeeper(agreement, log, () -> learn(head), wantsSeat, () -> hasPeers, environment);
+            keeper = new MembershipKeeper(
+                    agreement, log, () -> learn(head), wantsSeat, () -> hasPeers, () -> true, environment);
             reachable.put(name, this);
         }
 
@@ -309,6 +310,22 @@ class AgreementTest {
         returned.run(100);
 
         assertThat(returned.floor()).isEqualTo(6);
+    }
+
+    @Test
+    void aMemberStopsLookingAtTheStoreOnceTheClusterHasNoOtherNode() {
+        hasPeers = true;
+        Node first = settled("a");
+        Node second = settled("b");
+        second.keeper.leave();
+        first.run(100);
+        assertThat(first.agreement.membership().needsStore()).isTrue();
+
+        hasPeers = false;
+        first.run(100);
+
+        assertThat(first.agreement.membership().needsStore()).isFalse();
+        assertThat(first.agreement.membership().members()).containsExactly(first.agreement.self());
     }
 
     /** The member dies after so many steps, the first of which leaves the slow one out. */

@@ -78,7 +78,8 @@ final class TurnTaking {
         Node(int address, UUID machine) {
             self = new Member("node-" + address, environment.newId(), "host", address, List.of(machine));
             agreement = new Agreement(self, List.of(tail), this::call, log, environment);
-            keeper = new MembershipKeeper(agreement, log, () -> order.readHead(tail), true, () -> true, environment);
+            keeper = new MembershipKeeper(
+                    agreement, log, () -> order.readHead(tail), true, () -> true, () -> true, environment);
         }
 
         /** It stops pulsing as soon as a round has ended. */

@@ -14,8 +14,9 @@ import io.tidewater.objects.ObjectStore;
 import io.tidewater.table.metalog.Metalog;
 import io.tidewater.table.metalog.MetalogEntry;
 import java.time.Duration;
-import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -34,7 +35,8 @@ public final class Witnesses implements AutoCloseable {
     private final ClusterConfig config;
     private final ObjectStore store;
     private final HighestPosition highest;
-    private final List<NodeSpec> nodes;
+    private final NodeContext context;
+    private final Set<NodeSpec> answered = new HashSet<>();
     private final CompletableFuture<Boolean> heard = new CompletableFuture<>();
     private final Thread asker = Thread.ofVirtual().name("postgres-witnesses").unstarted(this::askAll);
 
@@ -44,11 +46,7 @@ public final class Witnesses implements AutoCloseable {
         this.config = context.config();
         this.store = store;
         this.highest = highest;
-        this.nodes = config.nodes().stream()
-                .filter(node -> node.role() != Role.STORE && !node.equals(context.self()))
-                // They know the mirror's positions, and only the first source can take those past a restore.
-                .filter(_ -> config.sourceName().isEmpty())
-                .toList();
+        this.context = context;
     }
 
     public void start() {
@@ -63,7 +61,11 @@ public final class Witnesses implements AutoCloseable {
 
     private void askAll() {
         try {
-            for (List<NodeSpec> silent = ask(nodes); !silent.isEmpty(); silent = ask(silent)) {
+            // They know the mirror's positions, and only the first source can take those past a restore.
+            while (config.sourceName().isEmpty()) {
+                if (askNew()) {
+                    heard.complete(true);
+                }
                 environment.sleep(INTERVAL);
             }
             heard.complete(true);
@@ -72,16 +74,18 @@ public final class Witnesses implements AutoCloseable {
         }
     }
 
-    /** Returns those that must be asked again. */
-    private List<NodeSpec> ask(List<NodeSpec> some) {
+    /** Returns whether all have now answered. More may join later. */
+    private boolean askNew() {
         var admin = new AdminClient(config);
-        List<NodeSpec> silent = new ArrayList<>();
+        List<NodeSpec> some = context.others()
+                .filter(node -> node.role() != Role.STORE && !answered.contains(node))
+                .toList();
         Maps.toMap(some, admin::ask).forEach((node, reply) -> {
-            if (!take(reply.join())) {
-                silent.add(node);
+            if (take(reply.join())) {
+                answered.add(node);
             }
         });
-        return silent;
+        return answered.containsAll(some);
     }
 
     private boolean take(NodeStatus answer) {

@@ -7,6 +7,8 @@ import io.tidewater.base.peer.QueryPeer.Health;
 import io.tidewater.base.peer.QueryPeers;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -35,6 +37,13 @@ public final class Owners {
     /** Longer than a collector's pause, or than a busy node takes to answer a probe. */
     private static final long LONGEST_PAUSE_NANOS = Duration.ofMillis(500).toNanos();
 
+    /** A restart takes less. It ends just before heirs begin to fetch, so that they fetch the right buckets. */
+    private static final long LONGEST_ABSENCE_NANOS = Duration.ofSeconds(55).toNanos();
+
+    private static final long SWEEP_NANOS = Duration.ofSeconds(1).toNanos();
+
+    private final Map<String, Long> absentSince = new HashMap<>();
+    private volatile long sweptNanos;
     private final QueryPeer self;
     private final QueryPeers peers;
     private final Environment environment;
@@ -53,16 +62,34 @@ public final class Owners {
         claims = new Claims(Set.of(self.name()));
         refreshedNanos = environment.nanoTime() - REFRESH_NANOS;
         strainedUntil = refreshedNanos;
+        sweptNanos = refreshedNanos;
     }
 
-    /** Among all nodes that it has ever met. One that came later may know fewer, and differ on a few buckets' first and second. */
+    /** Among the nodes that are connected, or were lately. One that came since may differ on a few buckets until then. */
     Claims claims() {
+        if (environment.nanoTime() - sweptNanos >= SWEEP_NANOS) {
+            forgetAbsent();
+        }
         for (QueryPeer peer : peers.connected()) {
             if (!claims.nodes().contains(peer.name())) {
                 meet(peer.name());
             }
         }
         return claims;
+    }
+
+    private synchronized void forgetAbsent() {
+        long now = environment.nanoTime();
+        sweptNanos = now;
+        Set<String> absent = new HashSet<>(claims.nodes());
+        absent.remove(self.name());
+        peers.connected().forEach(peer -> absent.remove(peer.name()));
+        absentSince.keySet().retainAll(absent);
+        absent.removeIf(node -> now - absentSince.computeIfAbsent(node, _ -> now) < LONGEST_ABSENCE_NANOS);
+        if (!absent.isEmpty()) {
+            claims = new Claims(Sets.difference(claims.nodes(), absent));
+            times.keySet().removeAll(absent);
+        }
     }
 
     private synchronized void meet(String node) {

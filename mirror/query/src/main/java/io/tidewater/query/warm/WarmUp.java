@@ -6,9 +6,10 @@ import io.tidewater.base.ClusterTls;
 import io.tidewater.base.Environment;
 import io.tidewater.base.Json;
 import io.tidewater.base.NodeContext;
-import io.tidewater.base.NodeSpec;
-import io.tidewater.base.Role;
 import io.tidewater.base.Threads;
+import io.tidewater.base.peer.PeerAddress;
+import io.tidewater.base.peer.QueryPeer;
+import io.tidewater.base.peer.QueryPeers;
 import io.tidewater.follow.agree.PeerPort;
 import io.tidewater.pgsql.PgException;
 import io.tidewater.pgwire.server.Backend;
@@ -53,6 +54,7 @@ public final class WarmUp implements AutoCloseable {
     private final NodeContext context;
     private final Environment environment;
     private final Backend backend;
+    private final QueryPeers others;
     private final long startNanos;
     private final Thread thread;
     private final Workload own;
@@ -69,10 +71,12 @@ public final class WarmUp implements AutoCloseable {
             Backend backend,
             Workload own,
             PeerPort port,
+            QueryPeers others,
             ThreadFactory threads,
             BooleanSupplier canAnswer) {
         this.context = context;
         this.backend = backend;
+        this.others = others;
         environment = context.environment();
         startNanos = environment.nanoTime();
         this.own = own;
@@ -173,8 +177,9 @@ public final class WarmUp implements AutoCloseable {
     }
 
     private List<Sample> peersSamples() {
-        List<NodeSpec> peers = context.config().nodes(Role.QUERY).stream()
-                .filter(node -> !node.name().equals(context.self().name()))
+        List<String> serving = others.serving().stream().map(QueryPeer::name).toList();
+        List<PeerAddress> peers = others.known().stream()
+                .sorted(Comparator.comparing(peer -> !serving.contains(peer.name())))
                 .limit(PEERS_ASKED)
                 .toList();
         if (peers.isEmpty()) {
@@ -186,7 +191,7 @@ public final class WarmUp implements AutoCloseable {
                 .orElseThrow();
     }
 
-    private static List<Sample> ask(NodeSpec peer, SSLContext tls) {
+    private static List<Sample> ask(PeerAddress peer, SSLContext tls) {
         try (Socket socket = PeerPort.connect(peer, tls)) {
             socket.getOutputStream().write(GREETING);
             return List.of(Json.MAPPER.readValue(socket.getInputStream(), Sample[].class));

@@ -69,6 +69,22 @@ class OwnersTest {
     }
 
     @Test
+    void aMinuteAfterNodesHaveGoneTheOthersOwnWhatTheyDidBeforeThoseCame() {
+        List<ScriptedPeer> present = new ArrayList<>(nodes.subList(1, 4));
+        var changing = new Owners(nodes.getFirst(), ScriptedPeer.asPeers(present), clock);
+        List<QueryPeer> before = TENANTS.stream().map(changing::first).toList();
+        present.addAll(nodes.subList(4, 8));
+        assertThat(TENANTS.stream().map(changing::first).distinct()).hasSize(8);
+
+        present.removeAll(nodes.subList(4, 8));
+        for (int second = 0; second < 60; second++) {
+            clock.sleep(Duration.ofSeconds(1));
+            assertThat(changing.claims().nodes()).hasSize(second < 55 ? 8 : 4);
+        }
+        assertThat(TENANTS.stream().map(changing::first).toList()).isEqualTo(before);
+    }
+
+    @Test
     void aNodeGetsItsTenantsInStepWithItsShare() {
         last.standing = new Standing(true, Standing.WHOLE_SHARE / 4, 0);
         List<TenantHash> quarter = ownedBy(last);

@@ -7,6 +7,7 @@ import io.tidewater.base.ClusterConfig;
 import io.tidewater.base.NodeContext;
 import io.tidewater.base.NodeSpec;
 import io.tidewater.base.Role;
+import io.tidewater.base.peer.QueryPeers;
 import io.tidewater.follow.agree.PeerPort;
 import io.tidewater.pgsql.codec.EncodedValues;
 import io.tidewater.pgsql.settings.TransactionMode;
@@ -67,6 +68,7 @@ class RehearserTest {
                         new Sampling(),
                         new Workload(clock),
                         port,
+                        QueryPeers.NONE,
                         Thread.ofPlatform().factory(),
                         () -> true)) {
             Eventually.until("all have run", () -> seen.size() >= 3);

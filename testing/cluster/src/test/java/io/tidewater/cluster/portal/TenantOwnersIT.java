@@ -4,7 +4,12 @@ import static io.tidewater.cluster.TestCluster.rows;
 import static io.tidewater.cluster.TestCluster.update;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidewater.base.AdminClient;
+import io.tidewater.base.ClusterConfig;
+import io.tidewater.base.ClusterStatus;
 import io.tidewater.base.NodeSpec;
+import io.tidewater.base.Role;
+import io.tidewater.cli.cluster.JoinedNodes;
 import io.tidewater.cluster.TestCluster;
 import io.tidewater.testkit.Eventually;
 import io.tidewater.testkit.Slow;
@@ -36,6 +41,10 @@ class TenantOwnersIT {
             SELECT min(t.tenant), max(t.tenant), count(*), sum(t.id), sum(t.n), sum(m.n)
             FROM tickets t JOIN messages m ON m.ticket_id = t.id""";
 
+    private interface Events {
+        void befall(TestCluster cluster) throws Exception;
+    }
+
     private final Map<String, Long> commitsByPosition = new ConcurrentHashMap<>();
     private final AtomicLong newestSeen = new AtomicLong();
     private final List<AtomicLong> answers = List.of(new AtomicLong(), new AtomicLong(), new AtomicLong());
@@ -44,6 +53,15 @@ class TenantOwnersIT {
 
     @Test
     void everyAnswerIsRightWhileOwnersArePausedKilledAndRestarted(@TempDir Path dir) throws Exception {
+        underTraffic(dir, 3, this::causeFaults);
+    }
+
+    @Test
+    void noQueryFailsWhileNodesJoinWithNoLineInTheFileAndLeave(@TempDir Path dir) throws Exception {
+        underTraffic(dir, 2, this::growAndShrink);
+    }
+
+    private void underTraffic(Path dir, int queryNodes, Events events) throws Exception {
         try (TestPostgres postgres = TestPostgres.start(18);
                 Connection source = postgres.connect("postgres")) {
             update(source, """
@@ -56,8 +74,8 @@ class TenantOwnersIT {
                     CREATE POLICY own ON messages USING (ticket_id IN (SELECT id FROM tickets));
                     CREATE ROLE portal LOGIN; GRANT SELECT ON tickets, messages TO portal""");
             // With a shape of its own, the asking node would need no owner.
-            String options =
-                    "--store-nodes 1 --apply-nodes 1 --query-nodes 3 --store-latency none --set query.divide_tenants=always --set query.maintained_memory=0 --set apply.interval=1s --source ";
+            String options = "--store-nodes 1 --apply-nodes 1 --query-nodes " + queryNodes
+                    + " --store-latency none --set query.divide_tenants=always --set query.maintained_memory=0 --set apply.interval=1s --source ";
             try (TestCluster cluster = TestCluster.up(dir, (options + postgres.url("postgres")).split(" ", -1));
                     ExecutorService threads = Executors.newCachedThreadPool()) {
                 cluster.awaitPostgres();
@@ -69,7 +87,7 @@ class TenantOwnersIT {
                 clients.add(threads.submit(() -> write(source)));
                 answers.forEach(count -> clients.add(threads.submit(() -> read(asker, password, count))));
                 try {
-                    causeFaults(cluster);
+                    events.befall(cluster);
                 } finally {
                     ended = true;
                 }
@@ -96,6 +114,54 @@ class TenantOwnersIT {
         awaitWorkFor(cluster, "query-3");
         cluster.local().stop("query-2");
         awaitAnswersForAllTenants();
+    }
+
+    private void growAndShrink(TestCluster cluster) throws Exception {
+        List<Process> added = List.of(cluster.join("extra-1", Role.QUERY, 1), cluster.join("extra-2", Role.QUERY, 2));
+        Process apply = cluster.join("extra-3", Role.APPLY, 3);
+        ClusterConfig config = cluster.local().config();
+        try (Connection owner = cluster.mirror("live")) {
+            String extras = "SELECT name FROM tidewater.nodes WHERE name LIKE 'extra%' AND up ORDER BY 1";
+            awaitRows(owner, extras, "extra-1", "extra-2", "extra-3");
+            for (NodeSpec node : JoinedNodes.read(config).subList(0, 2)) {
+                awaitRise(
+                        node.name() + " works for a peer",
+                        TENANTS,
+                        () -> new AdminClient(config)
+                                .ask(node)
+                                .join()
+                                .gauges()
+                                .getOrDefault("runs_for_peers_total", 0)
+                                .longValue());
+                assertThat(cluster.run("env").succeeded().out()).contains(node.address());
+            }
+            assertThat(cluster.join("extra-1", Role.QUERY, 4).waitFor()).isNotZero();
+
+            cluster.local().stop("apply-1");
+            awaitRows(owner, "SELECT name FROM tidewater.nodes WHERE role = 'apply' AND leader", "extra-3");
+            cluster.local().start("apply-1", false);
+            assertThat(cluster.run("status", "--json").out()).contains("extra-1", "extra-2", "extra-3");
+
+            added.forEach(Process::destroy);
+            apply.destroyForcibly();
+            for (Process process : added) {
+                assertThat(process.waitFor()).isZero();
+            }
+            awaitAnswersForAllTenants();
+            awaitRows(owner, "SELECT name FROM tidewater.nodes WHERE name LIKE 'extra%'");
+            cluster.awaitStatus(ClusterStatus::healthy);
+            assertThat(cluster.run("status").out()).doesNotContain("extra");
+        }
+    }
+
+    private static void awaitRows(Connection connection, String query, String... expected) {
+        Eventually.until(query + " gives " + List.of(expected), () -> {
+            try {
+                return rows(connection, query).equals(List.of(expected));
+            } catch (SQLException e) {
+                throw new AssertionError(e);
+            }
+        });
     }
 
     private void awaitWorkFor(TestCluster cluster, String node) {
