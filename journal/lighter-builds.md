@@ -51,7 +51,7 @@ Eight nodes with TLS that each saw one core took objects of 32 MB. They used abo
 | Reading files, and checking copies | 3 |
 
 **We had guessed TLS and hashes.** Without the compiler, 112 such cores could take about 6 GB/s, so the rest of the full size's cost must lie in its network's tunnels and stolen time. That leaves the number of crossings.
-A node that received an object sent three copies, and kept none: seven crossings of the store's links, and four writes to disk. It now draws ids until one belongs on itself, which makes five and three, and two thirds of the delay at its own link.
+A node that received an object sent three copies, and kept none: seven crossings of the store's links, and four writes to disk. It now draws ids until one belongs on itself, which makes five and three.
 That is counted and not timed. Only the mirror's client, which spreads its uploads, gets this, and only from 4 MB.
 
 ## Keeping the nodes busy
