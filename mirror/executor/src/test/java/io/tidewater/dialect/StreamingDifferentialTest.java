@@ -87,13 +87,13 @@ class StreamingDifferentialTest {
             split_part(c.category, '-', 1); lower(c.category) || '!'; length(c.sku); coalesce(c.category, 'none'); c.category IN ('', 'dry-goods');
             CASE WHEN c.amount > 500 THEN 'dear' WHEN c.flag THEN c.category END; date_trunc('hour', c.at); date_trunc('day', c.at); c.at::date;
             date_trunc('minute', p.at); extract(hour FROM p.at); (p.at AT TIME ZONE 'Asia/Kolkata')::date; date_bin('25 minutes', c.at, '2001-01-01');
-            p.region; p.id; p.token; p.weight; right(p.code, 1); k.name; k.id; p.region || c.category; round(c.amount, -2); c.amount > p.weight""";
+            p.region; p.id; p.token; p.weight; right(p.code, 1); k.name; k.id; p.region || c.category; round(c.amount, -2); width_bucket(c.quantity * 1.25, 2.5, 20.125, 7); width_bucket(c.quantity::numeric(4, 1), 3, 17.5, 29); c.amount > p.weight""";
 
     private static final String AGGREGATES = """
             count(*); count(c.sku); count(p.id); sum(c.quantity); sum(c.big); sum(c.amount); sum(c.wide); sum(c.loose); sum(c.x); avg(c.amount); avg(c.x);
             sum(c.amount * c.quantity - p.weight); sum(c.amount::float8 * 0 + c.x * k.id); sum(c.span); min(c.amount); max(c.big); max(c.x); min(c.at); max(p.at);
             max(c.uneven); min(c.wide); max(c.sku); min(k.name); bool_and(c.flag); max(CASE WHEN c.id > 1500 THEN c.amount ELSE 0.005 END);
-            sum(CASE WHEN c.flag THEN c.amount ELSE 0 END); count(DISTINCT ?); count(DISTINCT ?); count(DISTINCT c.loose); sum(DISTINCT c.quantity);
+            sum(CASE WHEN c.flag THEN c.amount ELSE 0 END); count(DISTINCT ?); count(DISTINCT ?); count(DISTINCT c.loose); count(DISTINCT (c.category, c.quantity)); count(DISTINCT (c.loose, c.flag, c.token)); sum(DISTINCT c.quantity);
             percentile_cont(0.5) WITHIN GROUP (ORDER BY c.x); percentile_disc(0.9) WITHIN GROUP (ORDER BY c.far DESC);
             percentile_disc(0.3) WITHIN GROUP (ORDER BY c.amount); percentile_cont(0.6) WITHIN GROUP (ORDER BY c.span); mode() WITHIN GROUP (ORDER BY c.sku)""";
 

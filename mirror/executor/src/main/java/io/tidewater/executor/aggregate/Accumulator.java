@@ -1,7 +1,6 @@
 package io.tidewater.executor.aggregate;
 
 import io.tidewater.dialect.plan.Aggregate;
-import io.tidewater.dialect.plan.AggregateFunction;
 import io.tidewater.executor.vector.Representation;
 import io.tidewater.executor.vector.Vector;
 import io.tidewater.table.codec.ByteInput;
@@ -16,9 +15,8 @@ interface Accumulator {
     static Optional<Supplier<Accumulator>> folding(Aggregate call, GroupedFunction function) {
         if (!call.order().isEmpty()) {
             return Optional.empty();
-        } else if (call.clauses().distinct() && call.function() == AggregateFunction.COUNT) {
-            var counted = Representation.of(call.arguments().getFirst().type());
-            return Optional.of(() -> new DistinctCounts(counted));
+        } else if (DistinctCounts.suit(call)) {
+            return Optional.of(DistinctCounts::new);
         } else if (Totals.canKeep(call)) {
             return call.clauses().distinct() ? Optional.empty() : Optional.of(() -> new GrowingTotals(call));
         }

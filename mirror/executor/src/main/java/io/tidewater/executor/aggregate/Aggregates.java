@@ -189,7 +189,9 @@ public final class Aggregates {
             keeping = Accumulator.keeping(call, function);
             distinct = call.clauses().distinct();
             order = GroupedFunction.findsItsOrder(call) ? List.of() : call.order();
-            inputPlaces = shared.add(GroupedFunction.inputsOf(call), compiler);
+            inputPlaces = shared.add(
+                    DistinctCounts.suit(call) ? DistinctCounts.inputsOf(call) : GroupedFunction.inputsOf(call),
+                    compiler);
             keyPlaces = shared.add(order.stream().map(SortKey::value).toList(), compiler);
         }
 

@@ -3,6 +3,7 @@ package io.tidewater.executor.aggregate;
 import io.tidewater.executor.vector.Arena;
 import io.tidewater.executor.vector.ByteValues;
 import io.tidewater.executor.vector.Codes;
+import io.tidewater.executor.vector.Loans;
 import io.tidewater.executor.vector.Selections;
 import io.tidewater.executor.vector.Vector;
 import io.tidewater.table.codec.ByteInput;
@@ -29,19 +30,27 @@ final class BestRows implements Accumulator {
 
     private @Nullable Object dictionary;
 
+    /** The groups that have a row. */
+    private int filled;
+
     BestRows(Picking function) {
         this.function = function;
     }
 
     @Override
     public void add(List<Vector> inputs, BatchGroups groups) {
+        if (function instanceof AnyValue && filled == groups.count && kept.size() > 0) {
+            return;
+        }
         reserve(groups.count);
         Vector keys = inputs.getLast();
         Vector known = kept.size() == 0 ? keys : kept.inputs().getLast();
         int[] codes = codesOf(keys, groups);
         int[] changed = Arena.atLeastInts(groups.size);
         int count = 0;
-        for (int row = 0; row < groups.size; row++) {
+        int[] rivals = function instanceof AnyValue ? ofEmptyGroups(groups) : null;
+        for (int i = 0, size = rivals == null ? groups.size : rivals.length; i < size; i++) {
+            int row = rivals == null ? i : rivals[i];
             int group = groups.ofRows[row];
             if (keys.isNull(row) || (codes != null && isRepeated(codes[row], group))) {
                 continue;
@@ -50,6 +59,7 @@ final class BestRows implements Accumulator {
             if (rival == 0 || function.replaces(keys, row, rival < 0 ? keys : known, rival < 0 ? ~rival : rival - 1)) {
                 changed[count] = group;
                 count += rival < 0 ? 0 : 1;
+                filled += rival == 0 ? 1 : 0;
                 best[group] = ~row;
             }
         }
@@ -62,6 +72,16 @@ final class BestRows implements Accumulator {
         if (kept.size() > 2 * groups.count + FEW_ROWS) {
             dropBeaten();
         }
+    }
+
+    private int[] ofEmptyGroups(BatchGroups groups) {
+        int[] rows = Arena.atLeastInts(groups.size);
+        int count = 0;
+        for (int row = 0; row < groups.size; row++) {
+            rows[count] = row;
+            count += (best[groups.ofRows[row]] - 1) >>> 31;
+        }
+        return Selections.first(rows, count);
     }
 
     private boolean isRepeated(int code, int group) {
@@ -86,8 +106,8 @@ final class BestRows implements Accumulator {
 
     private void reserve(int groups) {
         if (groups > best.length) {
-            best = Arrays.copyOf(best, Math.max(groups, 2 * best.length));
-            lastCodes = Arrays.copyOf(lastCodes, best.length);
+            best = Loans.grown(best, Math.max(groups, 2 * best.length));
+            lastCodes = Loans.grown(lastCodes, best.length);
         }
     }
 

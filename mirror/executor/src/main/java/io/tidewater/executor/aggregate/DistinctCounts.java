@@ -1,5 +1,9 @@
 package io.tidewater.executor.aggregate;
 
+import io.tidewater.dialect.plan.Aggregate;
+import io.tidewater.dialect.plan.AggregateFunction;
+import io.tidewater.dialect.plan.Core;
+import io.tidewater.dialect.plan.Expr;
 import io.tidewater.executor.key.DistinctValues;
 import io.tidewater.executor.vector.LongValues;
 import io.tidewater.executor.vector.Representation;
@@ -12,31 +16,30 @@ import java.util.List;
 
 /** {@code count(DISTINCT value)}. */
 final class DistinctCounts implements Accumulator {
-    private final Representation representation;
-    private DistinctValues seen;
-    private boolean hasSeen;
+    private DistinctValues seen = new DistinctValues();
 
     /** For each group, how many values it has had that no other rows can have. */
     private long[] settled = {};
 
-    DistinctCounts(Representation representation) {
-        this.representation = representation;
-        seen = new DistinctValues(representation);
+    static boolean suit(Aggregate call) {
+        return call.order().isEmpty() && call.clauses().distinct() && call.function() == AggregateFunction.COUNT;
+    }
+
+    /** The fields of a row value, which need then never be made, or else the call's argument. */
+    static List<Expr> inputsOf(Aggregate call) {
+        Expr counted = call.arguments().getFirst();
+        return counted.isCallOf(Core.ROW) && counted.children().size() > 1 ? counted.children() : List.of(counted);
     }
 
     @Override
     public void add(List<Vector> inputs, BatchGroups groups) {
-        seen.add(inputs.getFirst(), groups.ofRows, groups.count);
-        hasSeen = true;
+        seen.add(inputs, groups.ofRows, groups.count);
     }
 
     @Override
     public void merge(Accumulator accumulator, int[] groupOf, int groups) {
         var other = (DistinctCounts) accumulator;
-        if (other.hasSeen) {
-            seen.addAll(other.seen, groupOf, groups);
-            hasSeen = true;
-        }
+        seen.addAll(other.seen, groupOf, groups);
         if (other.settled.length > 0) {
             settled = Arrays.copyOf(settled, groups);
             Totals.mergeLongs(other.settled, settled, groupOf);
@@ -46,26 +49,19 @@ final class DistinctCounts implements Accumulator {
     /** Keeps only the counts, since no rows that it will still hear of have any of its values. */
     void settle(int groups) {
         settled = counts(groups);
-        seen = new DistinctValues(representation);
-        hasSeen = false;
+        seen = new DistinctValues();
     }
 
     @Override
     public void writeTo(ByteOutput out, int groups) {
         StateCodec.writeLongs(out, settled, settled.length);
-        out.writeBoolean(hasSeen);
-        if (hasSeen) {
-            seen.writeTo(out);
-        }
+        seen.writeTo(out, groups);
     }
 
     @Override
     public void readFrom(ByteInput in, int groups) {
         settled = StateCodec.readLongs(in);
-        hasSeen = in.readBoolean();
-        if (hasSeen) {
-            seen.readFrom(in, groups);
-        }
+        seen.readFrom(in);
     }
 
     private long[] counts(int groups) {

@@ -4,6 +4,7 @@ import com.google.common.math.LongMath;
 import io.tidewater.dialect.plan.PrimitiveBody.NumericOperator;
 import io.tidewater.executor.vector.Arena;
 import io.tidewater.executor.vector.LongValues;
+import io.tidewater.executor.vector.Representation;
 import io.tidewater.executor.vector.Unscaled;
 import io.tidewater.table.vector.Bits;
 import java.math.RoundingMode;
@@ -41,6 +42,34 @@ final class DecimalKernels {
             case ABS -> withDigits(left, Loops.map(left, Math::absExact));
             case RESCALE -> showing(left.size() == in.size() ? left : spread(left, in.size()), right, nulls);
         };
+    }
+
+    /** {@code width_bucket} between rising bounds. */
+    static @Nullable LongValues buckets(Operands in) {
+        if (in.nulls() != null
+                || !(in.get(0) instanceof LongValues given
+                        && in.get(1) instanceof LongValues from
+                        && in.get(2) instanceof LongValues to)
+                || in.get(3).size() > 1) {
+            return null;
+        }
+        int scale = Math.max(given.scale(), Math.max(from.scale(), to.scale()));
+        long[] values = round(given, scale, RoundingMode.UNNECESSARY).values();
+        long[] lows = round(from, scale, RoundingMode.UNNECESSARY).values();
+        long[] highs = round(to, scale, RoundingMode.UNNECESSARY).values();
+        long count = ((LongValues) in.get(3)).values()[0];
+        long[] buckets = Arena.longs(in.size());
+        for (int row = 0; row < in.size(); row++) {
+            long value = values[row & Operands.mask(given)];
+            long low = lows[row & Operands.mask(from)];
+            long high = highs[row & Operands.mask(to)];
+            long width = Math.subtractExact(high, low);
+            if (count <= 0 || width <= 0 || Math.multiplyExact(width, count) >= ROUNDED_ONCE) {
+                return null;
+            }
+            buckets[row] = value < low ? 0 : value >= high ? count + 1 : (value - low) * count / width + 1;
+        }
+        return new LongValues(Representation.INTEGER, in.size(), buckets, null);
     }
 
     private static long[] sums(LongValues left, LongValues right, boolean subtracts, long @Nullable [] nulls) {

@@ -55,6 +55,9 @@ final class Kernels {
             return in -> booleans(Loops.map((LongValues) in.get(0), truth -> truth ^ 1), in);
         } else if (call.isCallOf(Core.IN_ARRAY)) {
             return in -> ListSearch.inArrays(in, call.argument(0).type());
+        } else if (FunctionTable.nameOf(call.operation()).equals("width_bucket")
+                && call.argument(0).type().is(Kind.NUMERIC)) {
+            return DecimalKernels::buckets;
         } else if (FunctionTable.nameOf(call.operation()).equals("#engine_lower")) {
             return in -> TextKernels.asciiCase((ByteValues) in.get(0), false);
         }

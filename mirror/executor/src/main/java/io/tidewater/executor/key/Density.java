@@ -9,6 +9,9 @@ final class Density {
     private static final int MOST_PLACES = 1 << 27;
     private static final int PLACES_PER_ROW = 4;
     private static final int PLACES_PER_KEY = 10;
+    private static final int PAGED_PLACES_PER_KEY = 16;
+    private static final int ROWS_FOR_PAGES = 1 << 14;
+    private static final int MOST_PAGES = 1 << 22;
 
     private final int expectedKeys;
     private long rows;
@@ -35,6 +38,16 @@ final class Density {
     boolean allows(long places, int keys) {
         return places <= Math.min(FREE_PLACES + PLACES_PER_ROW * rows, MOST_PLACES)
                 && places <= Math.max(CACHED_PLACES, (long) PLACES_PER_KEY * Math.max(keys, expectedKeys));
+    }
+
+    /** Whether they repay a list of so many pages. */
+    boolean allowsPages(long pages) {
+        return rows >= ROWS_FOR_PAGES && pages <= Math.min(PLACES_PER_ROW * rows, MOST_PAGES);
+    }
+
+    /** Whether pages with so many places are not mostly free. */
+    static boolean allowsPaged(int places, int keys) {
+        return places <= Math.min(CACHED_PLACES + (long) PAGED_PLACES_PER_KEY * keys, MOST_PLACES);
     }
 
     /** For how many keys a table makes room that is full with so many. */

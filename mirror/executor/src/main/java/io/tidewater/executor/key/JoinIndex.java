@@ -65,8 +65,16 @@ public final class JoinIndex {
 
     private static int[] find(KeyRanks ranks, int @Nullable [] numberOfRank, LongValues key) {
         int size = key.size();
+        int[] starts = key.stretches();
+        int count = starts == null ? size : starts.length;
         int[] numbers = Arena.atLeastInts(size);
-        ranks.find(key.values(), size, numberOfRank, numbers);
+        ranks.find(starts == null ? key.values() : ((LongValues) key.take(starts)).values(), count, numbers);
+        for (int i = 0; numberOfRank != null && i < count; i++) {
+            numbers[i] = numberOfRank[Math.max(numbers[i], 0)] | (numbers[i] >> 31);
+        }
+        if (starts != null) {
+            Selections.spread(numbers, starts, size);
+        }
         for (int row : key.nulls() == null ? Selections.none() : Selections.whereNull(key, size)) {
             numbers[row] = -1;
         }

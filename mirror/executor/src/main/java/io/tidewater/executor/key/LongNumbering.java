@@ -6,9 +6,12 @@ import io.tidewater.table.vector.KeySpacing;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
-/** Numbers distinct longs from 0, in the order in which they are added. While they lie close together, each is an array's index. */
+/** Numbers distinct longs from 0, in the order in which they are added. While they lie close together, each is an array's index.
+ * If only those of some stretches do, as in the row groups that one thread gets, each such stretch has a page of that array. */
 final class LongNumbering {
     private static final int LEAST_ROOM = 32;
+    private static final int PAGE_BITS = 8;
+    private static final int PAGE = 1 << PAGE_BITS;
 
     private final Density density;
     private final KeySpacing spacing = new KeySpacing();
@@ -18,6 +21,14 @@ final class LongNumbering {
 
     /** The key of the first place, unless they are hashed. */
     private long base;
+
+    /** Where each stretch of keys has its places, or 0, where a page stays free. Null unless there are pages. */
+    private int @Nullable [] pages;
+
+    private int endOfPages;
+
+    /** Pages have proved mostly free, and are not tried again. */
+    private boolean isSparse;
 
     /** By their numbers. Null unless they are hashed. */
     private long @Nullable [] hashedKeys;
@@ -42,11 +53,6 @@ final class LongNumbering {
         if (density.isDueAfter(size) && hashedKeys != null) {
             arrange(values, 0, nulls == null ? size : Bits.nextSet(nulls, 0, size));
         }
-        if (nulls == null && size > 1 && areAlike(values, size)) {
-            add(values, null, 1, numbers);
-            Arrays.fill(numbers, 1, size, numbers[0]);
-            return;
-        }
         for (int row = 0; row < size; row++) {
             int end = nulls == null ? size : Bits.nextSet(nulls, row, size);
             while ((row = addWhileRoom(values, row, end, numbers)) < end) {
@@ -59,23 +65,49 @@ final class LongNumbering {
         }
     }
 
-    /** As the days of a block mostly are. */
-    private static boolean areAlike(long[] values, int size) {
-        long first = values[0];
-        if (values[size - 1] != first || values[size / 2] != first) {
-            return false;
-        }
-        long differences = 0;
-        for (int row = 0; row < size; row++) {
-            differences |= values[row] ^ first;
-        }
-        return differences == 0;
-    }
-
     private int addWhileRoom(long[] values, int from, int to, int[] numbers) {
+        if (pages != null) {
+            return addPaged(pages, values, from, to, numbers);
+        }
         return hashedKeys == null
                 ? addClose(values, from, to, numbers)
                 : addHashed(hashedKeys, values, from, to, numbers);
+    }
+
+    private int addPaged(int[] starts, long[] values, int from, int to, int[] numbers) {
+        for (int row = from; row < to; row++) {
+            int place = pagedPlace(starts, values[row]);
+            if (place < PAGE && (place = openPage(starts, values[row])) < 0) {
+                return row;
+            }
+            int number = places[place];
+            count += (number - 1) >>> 31;
+            number = number == 0 ? count : number;
+            places[place] = number;
+            numbers[row] = number - 1;
+        }
+        return to;
+    }
+
+    /** One on the free page if the key has none. */
+    private int pagedPlace(int[] starts, long key) {
+        long page = (key - base) >>> PAGE_BITS;
+        return page < starts.length ? starts[(int) page] + ((int) (key - base) & (PAGE - 1)) : 0;
+    }
+
+    /** Gives the key's place, or -1 if it needs another form. */
+    private int openPage(int[] starts, long key) {
+        long page = (key - base) >>> PAGE_BITS;
+        isSparse |= !Density.allowsPaged(endOfPages, count);
+        if (isSparse || page >= starts.length) {
+            return -1;
+        }
+        if (endOfPages + PAGE > places.length) {
+            places = Loans.grown(places, 2 * places.length);
+        }
+        starts[(int) page] = endOfPages;
+        endOfPages += PAGE;
+        return pagedPlace(starts, key);
     }
 
     private int addClose(long[] values, int from, int to, int[] numbers) {
@@ -119,7 +151,11 @@ final class LongNumbering {
 
     /** With -1 for each value that was never added. It changes nothing, so threads may do it at once. */
     void find(long[] values, long @Nullable [] nulls, int size, int[] numbers) {
-        if (hashedKeys == null) {
+        if (pages != null) {
+            for (int row = 0; row < size; row++) {
+                numbers[row] = places[pagedPlace(pages, values[row])] - 1;
+            }
+        } else if (hashedKeys == null) {
             findClose(values, size, numbers);
         } else {
             findHashed(hashedKeys, values, size, numbers);
@@ -178,13 +214,24 @@ final class LongNumbering {
         } else if (hashedKeys != null) {
             return Arrays.copyOf(hashedKeys, count);
         }
-        long[] keys = Loans.zeroLongs(count);
-        for (int place = 0; place < places.length; place++) {
-            if (places[place] != 0) {
-                keys[places[place] - 1] = base + place;
+        long[] keys = Loans.zeroLongs(count + 1);
+        if (pages == null) {
+            listKeys(0, places.length, base, keys);
+        }
+        for (int page = 0; pages != null && page < pages.length; page++) {
+            if (pages[page] != 0) {
+                listKeys(pages[page], pages[page] + PAGE, base + (long) PAGE * page, keys);
             }
         }
         return keys;
+    }
+
+    /** Free places write to the one after the last key, which saves a branch. */
+    private void listKeys(int from, int to, long first, long[] keys) {
+        for (int place = from; place < to; place++) {
+            int number = places[place] - 1;
+            keys[(number & ~(number >> 31)) | (count & (number >> 31))] = first + place - from;
+        }
     }
 
     /** Chooses its form anew, with room for the first of some values that are to come, and for all if they lie close. */
@@ -203,6 +250,7 @@ final class LongNumbering {
             }
         }
         long span = greatest - least;
+        pages = null;
         if (least <= greatest && span >= 0 && density.allows(span, count)) {
             // Places wrap around with the longs, so room beyond their ends does no harm.
             int spare = count == 0 ? 0 : (int) span / 2;
@@ -214,11 +262,39 @@ final class LongNumbering {
                     places[(int) (keys[number] - base)] = number + 1;
                 }
             }
+        } else if (least <= greatest
+                && span >= 0
+                && !isSparse
+                && density.allowsPages(span >>> PAGE_BITS)
+                && tryPages(keys, least, span)) {
+            hashedKeys = null;
         } else if (hashedKeys == null || count >= hashedKeys.length) {
             long[] roomy = Loans.grown(keys, density.roomAfter(Math.max(count, LEAST_ROOM)));
             double share = Math.min(1, ((double) count + to - from) / roomy.length);
             hash(roomy, least < greatest ? (long) (span / share) : 0);
         }
+    }
+
+    /** If it fails, it leaves a hash table as it was. */
+    private boolean tryPages(long[] keys, long least, long span) {
+        int[] before = places;
+        int[] starts = Loans.zeroInts((int) (2 * span >>> PAGE_BITS) + 2);
+        base = least - span / 2;
+        places = new int[4 * PAGE];
+        endOfPages = PAGE;
+        for (int number = 0; number < count; number++) {
+            if (number == numberOfNull) {
+                continue;
+            }
+            int place = pagedPlace(starts, keys[number]);
+            if (place < PAGE && (place = openPage(starts, keys[number])) < 0) {
+                places = before;
+                return false;
+            }
+            places[place] = number + 1;
+        }
+        pages = starts;
+        return true;
     }
 
     /** @param span see {@link KeySpacing#reset} */
@@ -235,6 +311,7 @@ final class LongNumbering {
     }
 
     long retainedBytes() {
-        return (long) Integer.BYTES * places.length + (hashedKeys == null ? 0 : (long) Long.BYTES * hashedKeys.length);
+        return Integer.BYTES * ((long) places.length + (pages == null ? 0 : pages.length))
+                + (hashedKeys == null ? 0 : (long) Long.BYTES * hashedKeys.length);
     }
 }

@@ -4,6 +4,7 @@ import io.tidewater.executor.vector.Arena;
 import io.tidewater.executor.vector.Decimal128;
 import io.tidewater.executor.vector.LongValues;
 import io.tidewater.executor.vector.Representation;
+import io.tidewater.executor.vector.Selections;
 import io.tidewater.executor.vector.Unscaled;
 import io.tidewater.executor.vector.Vector;
 import io.tidewater.table.vector.Bits;
@@ -26,6 +27,19 @@ final class NumberNumbering implements ColumnNumbering {
 
     @Override
     public void add(Vector values, int[] numbers) {
+        byStretches(values, numbers, this::addEach);
+    }
+
+    /** Children repeat their parent's key, and a block its day. */
+    private static void byStretches(Vector values, int[] numbers, Finder each) {
+        int[] starts = values instanceof LongValues longs ? longs.stretches() : null;
+        each.find(starts == null ? values : values.take(starts), numbers);
+        if (starts != null) {
+            Selections.spread(numbers, starts, values.size());
+        }
+    }
+
+    private void addEach(Vector values, int[] numbers) {
         if (wide == null) {
             scale = longs.count() == 0 && values instanceof LongValues first ? first.scale() : scale;
             long[] unfit = isAtScale(values) ? null : Bits.allocate(values.size());
@@ -43,7 +57,7 @@ final class NumberNumbering implements ColumnNumbering {
 
     @Override
     public Finder finder() {
-        return wide != null ? wide.finder() : this::find;
+        return wide != null ? wide.finder() : (values, numbers) -> byStretches(values, numbers, this::find);
     }
 
     private void find(Vector values, int[] numbers) {

@@ -268,8 +268,9 @@ final class Pairing {
         var walk = new Walk();
         List<Pairs> batches = new ArrayList<>();
         long kept = 0;
-        for (long left = candidates; left > 0; left -= BATCH_PAIRS) {
-            batches.add(tested(walk.next((int) Math.min(left, BATCH_PAIRS)), run));
+        int most = run.takesBlocks() ? Arena.BLOCK_ROWS : BATCH_PAIRS;
+        for (long left = candidates; left > 0; left -= most) {
+            batches.add(tested(walk.next((int) Math.min(left, most)), run));
             kept += batches.getLast().left.length;
             run.admit(kept);
         }

@@ -59,7 +59,12 @@ public final class EntryMap {
         int freshCount = 0;
         for (int i = 0, missed = mapRest(values, from, numbers, open); i < missed; i++) {
             int row = open[i];
-            numbers[row] = values.isNull(row) ? ofNull(NEW + freshCount) : ofEntry(codes[row], NEW + freshCount);
+            long place = places[codes[row] & (places.length - 1)];
+            numbers[row] = values.isNull(row)
+                    ? ofNull(NEW + freshCount)
+                    : place >>> Integer.SIZE == firstTag + codes[row]
+                            ? (int) place
+                            : ofEntry(codes[row], NEW + freshCount);
             fresh[freshCount] = row;
             freshCount += numbers[row] == NEW + freshCount ? 1 : 0;
             open[openCount] = row;

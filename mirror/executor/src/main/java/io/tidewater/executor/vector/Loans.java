@@ -21,6 +21,9 @@ public final class Loans implements AutoCloseable {
     /** Under test even short ones are lent, so that whoever counts on a length or on zeros gets a wrong answer. */
     private static final int SHORTEST = Loans.class.desiredAssertionStatus() ? 2 : 2048;
 
+    /** A run that asks for more of one length does so for each block, and is better served by the collector. */
+    private static final int MOST_ALIKE = 64;
+
     /** Of all arrays together, lent or not. */
     private static final long MOST_BYTES = Runtime.getRuntime().maxMemory() / 24;
 
@@ -57,6 +60,7 @@ public final class Loans implements AutoCloseable {
     private static long lentBytes;
 
     private final List<Loan> lent = new ArrayList<>(0);
+    private int[] lentOfShelves = {};
 
     /** Runs a task on this thread. Several threads may borrow at once. */
     public <T extends @Nullable Object> T during(Supplier<T> task) {
@@ -144,9 +148,18 @@ public final class Loans implements AutoCloseable {
             return null;
         }
         int shift = Integer.SIZE - Integer.numberOfLeadingZeros(length - 1);
-        Shelf shelf = SHELVES.get(KINDS * shift + kind.ordinal());
+        int place = KINDS * shift + kind.ordinal();
+        Shelf shelf = SHELVES.get(place);
+        Loans loans = CURRENT.get();
         Object array;
         synchronized (SHELVES) {
+            if (loans.lentOfShelves.length == 0) {
+                loans.lentOfShelves = new int[SHELVES.size()];
+            }
+            if (loans.lentOfShelves[place] == MOST_ALIKE) {
+                return null;
+            }
+            loans.lentOfShelves[place]++;
             array = shelf.idle.poll();
             if (array != null) {
                 idleBytes -= shelf.arrayBytes;
@@ -157,7 +170,7 @@ public final class Loans implements AutoCloseable {
         array = array != null ? array : kind.maker.apply(1 << shift);
         synchronized (SHELVES) {
             lentBytes += shelf.arrayBytes;
-            CURRENT.get().lent.add(new Loan(shelf, array));
+            loans.lent.add(new Loan(shelf, array));
         }
         return array;
     }

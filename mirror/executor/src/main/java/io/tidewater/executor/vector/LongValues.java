@@ -5,6 +5,7 @@ import io.tidewater.dialect.value.Footprint;
 import io.tidewater.dialect.value.Timestamps;
 import io.tidewater.dialect.value.ValueOrder;
 import io.tidewater.table.vector.Bits;
+import io.tidewater.table.vector.BulkLoops;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.Arrays;
@@ -133,6 +134,27 @@ public final class LongValues extends Vector {
         Arrays.fill(
                 repeated, 0, times, shown == scale ? values[row] : values[row] / Unscaled.powerOfTen(scale - shown));
         return new LongValues(representation, times, repeated, null, shown, null);
+    }
+
+    /** The first row of each stretch of equal longs. Null if it has nulls, or its first rows do not mostly repeat as the keys of children do. */
+    public int @Nullable [] stretches() {
+        if (size <= Long.SIZE
+                || nulls != null
+                || Long.bitCount(BulkLoops.best().breaks(values, 1, Long.SIZE, 0)) > Long.SIZE / 4) {
+            return null;
+        }
+        int[] starts = Arena.atLeastInts(size);
+        starts[0] = 0;
+        int count = 1;
+        for (int row = 1; row < size; row += Long.SIZE) {
+            count = BulkLoops.best()
+                    .rowsOf(
+                            BulkLoops.best().breaks(values, row, Math.min(Long.SIZE, size - row), 0),
+                            row,
+                            starts,
+                            count);
+        }
+        return Selections.first(starts, count);
     }
 
     static long[] gather(long[] values, int[] rows, int count) {

@@ -2,6 +2,7 @@ package io.tidewater.executor.vector;
 
 import io.tidewater.table.vector.Bits;
 import io.tidewater.table.vector.BulkLoops;
+import java.util.Arrays;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -49,6 +50,13 @@ public final class Selections {
         int[] copy = Arena.ints(count);
         System.arraycopy(rows, 0, copy, 0, count);
         return copy;
+    }
+
+    /** Turns a number for each stretch, given by its first row, into one for each of so many rows. */
+    public static void spread(int[] numbers, int[] starts, int size) {
+        for (int i = starts.length - 1, end = size; i >= 0; end = starts[i--]) {
+            Arrays.fill(numbers, starts[i], end, numbers[i]);
+        }
     }
 
     public static int[] none() {

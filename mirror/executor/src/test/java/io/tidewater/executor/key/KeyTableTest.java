@@ -3,9 +3,9 @@ package io.tidewater.executor.key;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Lists;
+import com.google.common.collect.Multimaps;
 import com.google.common.primitives.Longs;
 import io.tidewater.dialect.type.SqlType;
-import io.tidewater.executor.vector.Representation;
 import io.tidewater.executor.vector.Vector;
 import io.tidewater.scan.page.JoinKeys;
 import io.tidewater.table.vector.LongVector;
@@ -42,7 +42,7 @@ class KeyTableTest {
                 Stream.generate(() -> new Source(random)).limit(1 + seed % 3).toList();
         var table = new KeyTable();
         Map<List<Object>, Integer> model = new HashMap<>();
-        for (int block = 0; block < 12; block++) {
+        for (int block = 0; block < (seed % 4 == 0 ? 80 : 12); block++) {
             List<Vector> keys = next(sources, 1 + random.nextInt(1500));
             assertThat(table.add(keys))
                     .isEqualTo(rows(keys)
@@ -67,16 +67,16 @@ class KeyTableTest {
         var random = new Random(seed);
         var source = new Source(random);
         int groups = 1 << random.nextInt(13);
-        List<DistinctValues> halves = Stream.generate(() -> new DistinctValues(Representation.of(source.type)))
-                .limit(2)
-                .toList();
+        List<DistinctValues> halves =
+                Stream.generate(DistinctValues::new).limit(2).toList();
         Set<List<Object>> model = new HashSet<>();
         long[] counts = new long[groups];
-        for (int block = 1; block <= 10; block++) {
+        int blocks = seed % 5 == 0 ? 300 : 10;
+        for (int block = 1; block <= blocks; block++) {
             Vector values = source.next(1 + random.nextInt(1500));
-            int soFar = Math.ceilDiv(groups * block, 10);
+            int soFar = Math.ceilDiv(groups * block, blocks);
             int[] groupOfRow = random.ints(values.size(), 0, soFar).toArray();
-            halves.get(block % 2).add(values, groupOfRow, soFar);
+            halves.get(block % 2).add(List.of(values), groupOfRow, soFar);
             for (int row = 0; row < groupOfRow.length; row++) {
                 if (!values.isNull(row) && model.add(List.of(groupOfRow[row], plain(values.get(row))))) {
                     counts[groupOfRow[row]]++;
@@ -86,6 +86,51 @@ class KeyTableTest {
         halves.getFirst().addAll(halves.getLast(), IntStream.range(0, groups).toArray(), groups);
 
         assertThat(halves.getFirst().counts(groups)).isEqualTo(counts);
+    }
+
+    /** As when a thread gets some of a table's row groups. The last ones are too sparse for pages, or too far away. */
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void stretchesOfCloseKeysAreNumberedAndJoined(long seed) {
+        var random = new Random(seed);
+        var table = new KeyTable();
+        Map<Long, Integer> model = new HashMap<>();
+        List<Long> all = new ArrayList<>();
+        long origin = random.nextLong();
+        for (int block = 0; block < 30; block++) {
+            long first = origin + random.nextLong(block > 25 && seed % 3 == 0 ? 1L << 40 : 100_000L * (block + 10));
+            int gap = block > 20 && seed % 3 == 1 ? 900 : 1 + random.nextInt(4);
+            List<Long> keys = LongStream.range(0, 2000)
+                    .mapToObj(i -> first + i / (1 + seed % 2 * 7) * gap)
+                    .toList();
+            all.addAll(keys);
+            assertThat(table.add(List.of(Vector.of(SqlType.INT8, keys))))
+                    .isEqualTo(keys.stream()
+                            .mapToInt(key -> model.computeIfAbsent(key, _ -> model.size()))
+                            .toArray());
+        }
+        List<Long> sought = random.ints(500, 0, all.size())
+                .mapToObj(row -> all.get(row) + row % 2)
+                .flatMap(key -> Stream.of(key, key, key, key, key))
+                .toList();
+        List<Vector> probes = List.of(Vector.of(SqlType.INT8, sought));
+        Partners found =
+                new JoinIndex(List.of(Vector.of(SqlType.INT8, all)), 0).prober().apply(probes);
+        var rowsOfKeys = Multimaps.index(IntStream.range(0, all.size()).boxed().toList(), all::get);
+
+        assertThat(table.finder().find(probes))
+                .isEqualTo(sought.stream()
+                        .mapToInt(key -> model.getOrDefault(key, -1))
+                        .toArray());
+        Vector listed = table.column(0);
+        assertThat(IntStream.range(0, model.size()).allMatch(number -> model.get((Long) listed.get(number)) == number))
+                .isTrue();
+        assertThat(IntStream.range(0, sought.size())
+                        .mapToObj(row -> IntStream.range(0, found.count(row))
+                                .mapToObj(i -> found.partner(row, i))
+                                .toList())
+                        .toList())
+                .isEqualTo(sought.stream().map(rowsOfKeys::get).toList());
     }
 
     /** Keys that are spread evenly keep their order in a hash table, and any others must not crowd in it. */
@@ -173,9 +218,14 @@ class KeyTableTest {
         private Vector drawn(int size) {
             boolean hasNulls = random.nextInt(3) == 0;
             int scale = random.nextInt(3);
+            boolean inStretches = random.nextInt(3) == 0;
+            long last = 0;
             List<Object> values = new ArrayList<>();
             while (values.size() < size) {
-                long value = least + random.nextLong(spread);
+                long value = inStretches && !values.isEmpty() && random.nextInt(9) > 0
+                        ? last
+                        : least + random.nextLong(spread);
+                last = value;
                 values.add(
                         hasNulls && random.nextInt(20) == 0
                                 ? null

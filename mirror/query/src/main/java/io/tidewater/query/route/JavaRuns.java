@@ -126,7 +126,7 @@ public final class JavaRuns {
                 heavy.set(choice);
                 return null;
             }
-            running.allowForStreamed(choice == null ? 0 : choice.streamedRows());
+            running.allowForStreamed(choice == null ? 0 : Math.max(choice.streamedRows(), choice.readRows()));
             HeldRows answer = attempt(compiled, query, choice);
             if (answer != null) {
                 found[0] = expected == Size.SMALL && running.hasProvedLarge() ? Size.SLOW : expected;

@@ -20,6 +20,9 @@ final class StreamChoice {
     /** The same for the sides that they are joined to, which cost little more than their index. */
     private static final int MOST_HELD = 4;
 
+    /** A held side with so many times the streamed rows takes longer to index than they take to join. */
+    private static final int LARGE_SIDE = 8;
+
     /** More rows take one thread over a quarter of a second. */
     private static final long HEAVY_ROWS = 16_000_000;
 
@@ -30,12 +33,19 @@ final class StreamChoice {
      * How a run would go. The rows are those that its scans expect.
      *
      * @param heldRows those that streamed ones are joined to
+     * @param readRows those that both kinds are found among
      * @param otherRows those that no streamed step reads. They are endless if a scan sweeps.
      * @param isAllowed whether Java takes it however many its rows are in all
      * @param isHeavy whether it then belongs in the heavy lane, where few read the store at once
      */
     record Choice(
-            Streams streams, long streamedRows, long heldRows, long otherRows, boolean isAllowed, boolean isHeavy) {
+            Streams streams,
+            long streamedRows,
+            long heldRows,
+            long readRows,
+            long otherRows,
+            boolean isAllowed,
+            boolean isHeavy) {
         /** In rows that are held. */
         long cost() {
             return LongMath.saturatedAdd(streamedRows / STREAMED_PER_HELD, LongMath.saturatedAdd(heldRows, otherRows));
@@ -43,7 +53,7 @@ final class StreamChoice {
 
         /** Those that one thread must work on while free ones wait. The usual side of a join costs too little to count. */
         long serialRows() {
-            return LongMath.saturatedAdd(otherRows, heldRows > 2 * streamedRows ? heldRows : 0);
+            return LongMath.saturatedAdd(otherRows, heldRows > LARGE_SIDE * streamedRows ? heldRows : 0);
         }
 
         /** The most rows of any one step. */
@@ -79,7 +89,7 @@ final class StreamChoice {
             } else {
                 held += scan.estimatedRows();
             }
-            read += all > maxRows ? rowsToRead(scan) : 0;
+            read += rowsToRead(scan);
             sweeps |= all == Long.MAX_VALUE && scan.sweeps();
         }
         boolean allowed = all > maxRows
@@ -87,7 +97,7 @@ final class StreamChoice {
                 && held / MOST_HELD <= maxRows
                 && streamed / MOST_STREAMED <= maxRows
                 && scans.stream().noneMatch(Scan::awaitsIndex);
-        return new Choice(streams, streamed, held, others, allowed, allowed && (sweeps || read > HEAVY_ROWS));
+        return new Choice(streams, streamed, held, read, others, allowed, allowed && (sweeps || read > HEAVY_ROWS));
     }
 
     private static long rowsToRead(Scan scan) {

@@ -3,7 +3,6 @@ package io.tidewater.query.spread;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
-import com.google.common.math.LongMath;
 import io.micrometer.core.instrument.Counter;
 import io.tidewater.base.Environment;
 import io.tidewater.base.NodeContext;
@@ -52,7 +51,7 @@ public final class Spreading {
     private static final int MOST_REMEMBERED = 4096;
 
     /** The others would first have to fetch a tenant that this node keeps, so its run must be so many times as large. */
-    private static final int KEPT_FACTOR = 8;
+    private static final int KEPT_FACTOR = 256;
 
     /** The classes of SQLSTATE that the whole query would meet too: a shutdown, the store and old snapshots. */
     private static final Set<String> FINAL_ERRORS = Set.of("57", "58", "72");
@@ -203,8 +202,14 @@ public final class Spreading {
                 return Optional.empty();
             }
             Map<String, QueryPeer> working = withPeers ? crew.working() : Map.of();
-            long least = sizes.isTenantKept() ? LongMath.saturatedMultiply(KEPT_FACTOR, leastRows) : leastRows;
-            List<Round> rounds = Rounds.choose(plan, sizes, 1 + working.size(), least);
+            List<Round> rounds = Rounds.choose(plan, sizes, 1 + working.size(), leastRows);
+            if (!rounds.isEmpty()
+                    && !working.isEmpty()
+                    && rounds.stream().allMatch(round -> round.divided() / KEPT_FACTOR < leastRows)
+                    && sizes.isTenantKept()) {
+                working = Map.of();
+                rounds = Rounds.choose(plan, sizes, 1, leastRows);
+            }
             return rounds.isEmpty() || sizes.awaitIndex() || (isDoubted && !provesLarge(query))
                     ? Optional.empty()
                     : Optional.of(new Choice(plan, sizes, working, rounds));

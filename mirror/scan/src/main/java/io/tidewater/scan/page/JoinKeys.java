@@ -176,7 +176,7 @@ public final class JoinKeys {
     /** The numbers of the first so many codes, which are those of these rows of the vector, or of its first. */
     private void find(long[] sought, int count, @Nullable ColumnVector vector, int @Nullable [] rows, int[] numbers) {
         if (ranks != null) {
-            ranks.find(sought, count, null, numbers);
+            ranks.find(sought, count, numbers);
         }
         for (int i = 0, guess = 0; i < count && (ranks == null || (vector != null && vector.nulls() != null)); i++) {
             int row = rows == null ? i : rows[i];

@@ -38,6 +38,9 @@ public final class PageScan implements TableScan {
 
     private static final int MOST_KEYS = 1 << 26;
 
+    /** Reading so many keys is worth a thread as one row of other work is. */
+    private static final int KEYS_PER_ROW = 32;
+
     private final List<PageSearch> searches;
     private final List<Split> others;
     private final List<Column> output;
@@ -161,10 +164,17 @@ public final class PageScan implements TableScan {
 
     private void forEachVector(Column column, ObjIntConsumer<ColumnVector> action) {
         awaitTurn();
-        Cursor cursor = yielding(List.of(column)).open().transientCursor(BATCH_ROWS);
-        for (Batch batch; (batch = cursor.next()) != null; ) {
-            action.accept(batch.columns().getFirst(), batch.size());
-        }
+        Pass pass = yielding(List.of(column)).open();
+        // Strings are charged as they come, which only this thread can do.
+        var _ = reading.inThreads(column.type().isLong() ? rowsRead() / KEYS_PER_ROW : 0, () -> {
+            Cursor cursor = pass.transientCursor(BATCH_ROWS);
+            for (Batch batch; (batch = cursor.next()) != null; ) {
+                synchronized (pass) {
+                    action.accept(batch.columns().getFirst(), batch.size());
+                }
+            }
+            return true;
+        });
     }
 
     /** Without the rows that are worse than the first N. */

@@ -3,7 +3,7 @@ package io.tidewater.scan.share;
 import com.google.common.primitives.ImmutableIntArray;
 import io.tidewater.scan.Cancellation;
 import io.tidewater.scan.ScanRequest;
-import io.tidewater.scan.index.PageList;
+import io.tidewater.scan.column.ValueSet;
 import io.tidewater.scan.page.IndexedTable;
 import io.tidewater.scan.page.PageFinder;
 import io.tidewater.scan.page.PageSearch;
@@ -26,6 +26,7 @@ import io.tidewater.table.parquet.ParquetWriter;
 import io.tidewater.table.schema.Column;
 import io.tidewater.table.schema.ColumnType;
 import io.tidewater.table.schema.Value;
+import io.tidewater.table.schema.ValueOrder;
 import io.tidewater.table.state.Labels;
 import io.tidewater.table.state.TableIndex;
 import io.tidewater.table.state.TableState;
@@ -62,7 +63,6 @@ public final class ScanSizes {
     private final Reading reading;
     private final @Nullable ScanSize[] unjoined;
     private final OptionalDouble tenantShare;
-    private @Nullable PageList tenantPages;
 
     /** @param requests none of a feed */
     public ScanSizes(List<ScanRequest> requests, TablesAtBatch at, TableCaches caches, Cancellation cancellation) {
@@ -81,11 +81,60 @@ public final class ScanSizes {
         return tenantShare;
     }
 
-    /** Whether this node has most of that tenant's pages of the table on its disk, as its owner does. */
+    /** Whether this node has most of what the scans read of that tenant's pages on its disk, as its owner may. */
     public boolean isTenantKept() {
-        PageList pages = tenantPages;
-        return pages != null
-                && 2 * IntStream.range(0, pages.size()).filter(pages::isLocal).count() > pages.size();
+        return tenantShare.isPresent()
+                && reading.run(() -> IntStream.range(0, requests.size()).allMatch(this::isKeptWithChildren));
+    }
+
+    private boolean isKeptWithChildren(int scan) {
+        ScanRequest request = requests.get(scan);
+        for (Filter term : Filter.conjuncts(request.filter())) {
+            PageSearch search = search(scan, term, SplitPlanner.filterOf(table(scan), request));
+            if (search != null) {
+                var tenants = new Tenancy(((Filter.In) term).values(), false);
+                return isKept(scan, search)
+                        && IntStream.range(0, requests.size())
+                                .allMatch(child -> requests.get(child).semiJoins().stream()
+                                        .filter(join -> join.otherScan() == scan)
+                                        .allMatch(join -> isKept(child, under(search, tenants, child, join))));
+            }
+        }
+        return true;
+    }
+
+    /** The pages of the tenants' children, as far as the bounds of their parents' pages tell. Null if no index has those. */
+    private @Nullable PageSearch under(PageSearch parents, Tenancy tenants, int child, SemiJoin join) {
+        IndexedTable.Index index = tables.get(child).ofChildren(join.columnId(), List.of(), ImmutableIntArray.of());
+        if (index == null) {
+            return null;
+        }
+        Column key = table(join.otherScan()).column(join.otherColumnId());
+        Column link = table(child).column(join.columnId());
+        ColumnStats bounds = IntStream.range(0, parents.pages().size())
+                .mapToObj(page -> parents.pages().statistics(page).stats(key))
+                .reduce((one, other) -> one.merge(other, key.type()))
+                .orElse(null);
+        return PageFinder.ofTenants(
+                index.viewWithoutTail(),
+                tenants,
+                bounds != null && link.type().isLong() && bounds.min() instanceof Value.OfLong least
+                        ? new Predicate.Within(
+                                link, ValueSet.range(ValueOrder.of(link.type()), new Filter.Bound(least, true), null))
+                        : Predicate.All.TRUE);
+    }
+
+    /** A row takes several bytes. */
+    private boolean isKept(int scan, @Nullable PageSearch search) {
+        List<Column> columns =
+                requests.get(scan).columnIds().stream().map(table(scan)::column).toList();
+        return search == null
+                || (search.view()
+                                .index()
+                                .definition()
+                                .heldColumns(table(scan).schema())
+                                .containsAll(columns)
+                        && search.lackingBytes(columns) <= search.entries());
     }
 
     /** No fewer than all scans read. */
@@ -102,7 +151,7 @@ public final class ScanSizes {
             for (Filter term : Filter.conjuncts(requests.get(scan).filter())) {
                 PageSearch search = search(scan, term, Predicate.All.TRUE);
                 if (search != null) {
-                    tenantPages = search.pages();
+
                     return OptionalDouble.of(Math.min(
                             1, (double) search.entries() / search.view().coveredRows()));
                 }

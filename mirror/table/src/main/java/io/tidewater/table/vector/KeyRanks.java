@@ -100,28 +100,22 @@ public final class KeyRanks {
         return least + span;
     }
 
-    /**
-     * Gives each of the first so many keys its rank, or -1. A key that repeats the one before costs least.
-     *
-     * @param numberOfRank if given, what to give in place of each rank
-     */
-    public void find(long[] keys, int count, int @Nullable [] numberOfRank, int[] into) {
-        for (int i = 0; i < count; ) {
-            long key = keys[i];
-            long place = key - least;
-            int number = -1;
-            if (place >= 0 && place <= span) {
-                int word = (int) (place >>> (2 * WORD_BITS));
-                long stretches = upper[word];
-                int stretch = upperBefore[word] + bitsBelow(stretches, place >>> WORD_BITS);
-                long bits = lower[stretch];
-                int present = (int) ((stretches >>> (place >>> WORD_BITS)) & (bits >>> place)) & 1;
-                int rank = (lowerBefore[stretch] + bitsBelow(bits, place)) & -present;
-                number = (numberOfRank == null ? rank : numberOfRank[rank]) | (present - 1);
+    /** Gives each of the first so many keys its rank, or -1. */
+    public void find(long[] keys, int count, int[] into) {
+        long first = least;
+        long last = span;
+        for (int i = 0; i < count; i++) {
+            long place = keys[i] - first;
+            if (place < 0 || place > last) {
+                into[i] = -1;
+                continue;
             }
-            do {
-                into[i++] = number;
-            } while (i < count && keys[i] == key);
+            int word = (int) (place >>> (2 * WORD_BITS));
+            long stretches = upper[word];
+            int stretch = upperBefore[word] + bitsBelow(stretches, place >>> WORD_BITS);
+            long bits = lower[stretch];
+            int present = (int) ((stretches >>> (place >>> WORD_BITS)) & (bits >>> place)) & 1;
+            into[i] = (lowerBefore[stretch] + bitsBelow(bits, place)) | (present - 1);
         }
     }
 

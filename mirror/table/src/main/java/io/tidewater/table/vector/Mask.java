@@ -54,11 +54,15 @@ public final class Mask {
 
     /** Whether it hides any of so many rows from one on. */
     public boolean hidesAny(int first, int length) {
-        return count > 0 && (length == 1 ? rows.contains(first) : rows.intersects(first, (long) first + length));
+        // The bitmap's own tests of a range go through a container's runs one by one.
+        return count > 0
+                && (length == 1
+                        ? rows.contains(first)
+                        : Long.compareUnsigned(rows.nextValue(first), (long) first + length) < 0);
     }
 
     public boolean hidesAll(int first, int length) {
-        return count >= length && rows.contains(first, (long) first + length);
+        return count >= length && rows.nextAbsentValue(first) >= (long) first + length;
     }
 
     /** Made at the first call. It takes up to four bytes for each stretch of hidden rows, which {@link #retainedBytes} leaves out. */
