@@ -239,6 +239,15 @@ class StreamingDifferentialTest {
     }
 
     @Test
+    void statisticsOfSmallAndLargeGroupsAreThoseOfPostgres() {
+        assertStreamedAlike(Stream.of("true", "flag", "id > 1200", "quantity")
+                .map(key -> Probe.of(
+                        "SELECT %s, round(stddev(x)::numeric, 4), round(covar_pop(x, id)::numeric, 2) FROM children GROUP BY 1"
+                                .formatted(key)))
+                .toList());
+    }
+
+    @Test
     void anExtremeAmongEqualNumericsIsOneOfThem() {
         Set<Answer> shown = new HashSet<>();
         for (int seed = 0; seed < 32; seed++) {

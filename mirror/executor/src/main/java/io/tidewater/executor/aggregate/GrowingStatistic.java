@@ -3,22 +3,26 @@ package io.tidewater.executor.aggregate;
 import io.tidewater.dialect.function.FloatAggregates;
 import io.tidewater.dialect.type.SqlType;
 import io.tidewater.executor.vector.Appender;
+import io.tidewater.executor.vector.Arena;
 import io.tidewater.executor.vector.LongValues;
 import io.tidewater.executor.vector.Selections;
+import io.tidewater.executor.vector.StateCodec;
 import io.tidewater.executor.vector.Vector;
 import io.tidewater.table.codec.ByteInput;
 import io.tidewater.table.codec.ByteOutput;
 import java.util.Arrays;
 import java.util.List;
-import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
-/** A {@link FloatStatistic} keeps each group's sums, and its rows too for as long as it may prove small. */
+/** A {@link FloatStatistic} keeps each group's first rows, which are all if it proves small, and the sums of its later ones. */
 final class GrowingStatistic implements Accumulator {
-    private static final int BYTES_PER_GROUP = 350;
+    private static final int BYTES_PER_SUMS = 350;
 
     private final FloatStatistic statistic;
     private final KeptRows early = new KeptRows();
-    private FineSums[] sums = {};
+    private int[] earlyCounts = {};
+    private @Nullable FineSums[] sums = {};
+    private int largeGroups;
 
     GrowingStatistic(FloatStatistic statistic) {
         this.statistic = statistic;
@@ -26,88 +30,93 @@ final class GrowingStatistic implements Accumulator {
 
     @Override
     public void add(List<Vector> inputs, BatchGroups groups) {
-        reserve(groups.count);
+        if (groups.count > earlyCounts.length) {
+            earlyCounts = Arrays.copyOf(earlyCounts, Math.max(groups.count, 2 * earlyCounts.length));
+            sums = Arrays.copyOf(sums, earlyCounts.length);
+        }
         var y = (LongValues) inputs.getFirst();
         var x = (LongValues) inputs.getLast();
-        int[] groupOfRow = groups.exactly();
-        IntStream.Builder kept = IntStream.builder();
-        for (int row = 0; row < groupOfRow.length; row++) {
-            if (!y.isNull(row) && !x.isNull(row)) {
-                FineSums own = sums[groupOfRow[row]];
-                own.add(y.getDouble(row), x.getDouble(row));
-                if (own.count() <= FloatAggregates.SMALL_GROUP) {
-                    kept.add(row);
-                }
+        int[] kept = Arena.atLeastInts(groups.size);
+        int count = 0;
+        for (int row = 0; row < groups.size; row++) {
+            int group = groups.ofRows[row];
+            if (y.isNull(row) || x.isNull(row)) {
+                continue;
+            }
+            if (earlyCounts[group] < FloatAggregates.SMALL_GROUP) {
+                earlyCounts[group]++;
+                kept[count++] = row;
+            } else {
+                sumsOf(group).add(y.getDouble(row), x.getDouble(row));
             }
         }
-        early.add(inputs, kept.build().toArray(), groupOfRow);
+        early.add(inputs, Selections.first(kept, count), groups.ofRows);
+    }
+
+    private FineSums sumsOf(int group) {
+        FineSums own = sums[group];
+        if (own == null) {
+            own = statistic.newSums();
+            sums[group] = own;
+            largeGroups++;
+        }
+        return own;
     }
 
     @Override
     public void merge(Accumulator accumulator, int[] groupOf, int groups) {
         var other = (GrowingStatistic) accumulator;
-        reserve(groups);
-        for (int group = 0; group < Math.min(groupOf.length, other.sums.length); group++) {
-            sums[groupOf[group]].addAll(other.sums[group]);
-        }
-        int[] groupOfRow = Selections.compose(groupOf, other.early.groupOfRow());
-        early.add(other.early.inputs(), ofSmallGroups(groupOfRow), groupOfRow);
-    }
-
-    private void reserve(int groups) {
-        int before = sums.length;
-        if (groups > before) {
-            sums = Arrays.copyOf(sums, Math.max(groups, 2 * before));
-            for (int group = before; group < sums.length; group++) {
-                sums[group] = statistic.newSums();
+        add(other.early.inputs(), new BatchGroups(Selections.compose(groupOf, other.early.groupOfRow()), groups));
+        for (int group = 0; group < other.sums.length; group++) {
+            if (other.sums[group] != null) {
+                sumsOf(groupOf[group]).addAll(other.sumsOf(group));
             }
         }
     }
 
     private boolean isSmall(int group) {
-        return sums[group].count() <= FloatAggregates.SMALL_GROUP;
-    }
-
-    private int[] ofSmallGroups(int[] groupOfRow) {
-        return IntStream.range(0, groupOfRow.length)
-                .filter(row -> isSmall(groupOfRow[row]))
-                .toArray();
+        return group >= sums.length || sums[group] == null;
     }
 
     @Override
     public void writeTo(ByteOutput out, int groups) {
-        reserve(groups);
-        for (int group = 0; group < groups; group++) {
-            sums[group].writeTo(out);
+        int[] large = Selections.where(group -> !isSmall(group), groups);
+        StateCodec.writeInts(out, large, large.length);
+        for (int group : large) {
+            sumsOf(group).writeTo(out);
         }
         early.writeTo(out);
     }
 
     @Override
     public void readFrom(ByteInput in, int groups) {
-        reserve(groups);
-        for (int group = 0; group < groups; group++) {
-            sums[group].readFrom(in);
+        sums = new FineSums[groups];
+        for (int group : StateCodec.readInts(in)) {
+            sumsOf(group).readFrom(in);
         }
         early.readFrom(in);
     }
 
     @Override
     public Vector results(int groups) {
-        reserve(groups);
         int[] groupOfRow = early.groupOfRow();
-        int[] rows = ofSmallGroups(groupOfRow);
-        Vector small = statistic.compute(
-                SharedInputs.take(early.inputs(), rows), Selections.compose(groupOfRow, rows), groups);
+        List<Vector> inputs = early.inputs();
+        var y = (LongValues) inputs.getFirst();
+        var x = (LongValues) inputs.getLast();
+        for (int row : Selections.where(row -> !isSmall(groupOfRow[row]), groupOfRow.length)) {
+            sumsOf(groupOfRow[row]).add(y.getDouble(row), x.getDouble(row));
+        }
+        int[] rows = Selections.where(row -> isSmall(groupOfRow[row]), groupOfRow.length);
+        Vector small = statistic.compute(SharedInputs.take(inputs, rows), Selections.compose(groupOfRow, rows), groups);
         var results = Appender.of(SqlType.FLOAT8, groups);
         for (int group = 0; group < groups; group++) {
-            results.add(isSmall(group) ? small.get(group) : statistic.result(sums[group]));
+            results.add(isSmall(group) ? small.get(group) : statistic.result(sumsOf(group)));
         }
         return results.vector();
     }
 
     @Override
     public long retainedBytes() {
-        return early.retainedBytes() + (long) BYTES_PER_GROUP * sums.length;
+        return early.retainedBytes() + 2L * Integer.BYTES * sums.length + (long) BYTES_PER_SUMS * largeGroups;
     }
 }

@@ -278,7 +278,7 @@ final class LongNumbering {
     /** If it fails, it leaves a hash table as it was. */
     private boolean tryPages(long[] keys, long least, long span) {
         int[] before = places;
-        int[] starts = Loans.zeroInts((int) (2 * span >>> PAGE_BITS) + 2);
+        int[] starts = Loans.zeroInts((int) (span >>> (PAGE_BITS - 1)) + 2);
         base = least - span / 2;
         places = new int[4 * PAGE];
         endOfPages = PAGE;

@@ -5,12 +5,33 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidewater.table.codec.ByteInput;
 import io.tidewater.table.codec.ByteOutput;
 import java.util.BitSet;
+import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.roaringbitmap.RoaringBitmap;
 
 class MaskTest {
+    @Test
+    void stretchesAreHiddenAsTheirRowsAre() {
+        var random = new Random(1);
+        var hidden = new BitSet();
+        for (int row = 0; row < 400_000; row += 1 + random.nextInt(row < 140_000 ? 60 : row < 270_000 ? 4 : 70_000)) {
+            hidden.set(row, row += 1 + random.nextInt(row < 140_000 ? 40 : 3));
+        }
+        hidden.set(65_500, 65_600);
+        Mask mask = Mask.wrap(RoaringBitmap.bitmapOf(hidden.stream().toArray()));
+
+        for (int first = 0; first < 500_000; first += 1 + random.nextInt(6)) {
+            int length = 1 + random.nextInt(45);
+            int count = hidden.get(first, first + length).cardinality();
+            assertThat(List.of(mask.hidesAny(first, length), mask.hidesAll(first, length)))
+                    .isEqualTo(List.of(count > 0, count == length));
+        }
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {0, 1, 2, 10, 300, 5000, 40_000})
     void agreesWithABitSetAndSurvivesStorage(int runs) {
