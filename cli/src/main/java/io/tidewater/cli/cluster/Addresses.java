@@ -101,7 +101,8 @@ public record Addresses(ClusterConfig config) {
     }
 
     public URI statusPage() {
-        return new AdminClient(config).uri(firstQueryNode());
+        return new AdminClient(config)
+                .uri(config.nodes(Role.QUERY).isEmpty() ? config.nodes().getLast() : firstQueryNode());
     }
 
     private NodeSpec firstQueryNode() {

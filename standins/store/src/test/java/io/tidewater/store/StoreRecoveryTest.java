@@ -9,6 +9,8 @@ import io.tidewater.base.NodeContext;
 import io.tidewater.base.UserError;
 import io.tidewater.objects.CreateResult;
 import io.tidewater.objects.ObjectStore;
+import io.tidewater.objects.Retries;
+import io.tidewater.objects.S3Location;
 import io.tidewater.objects.StoreException;
 import io.tidewater.store.namespace.Command;
 import io.tidewater.store.namespace.NamespaceClient;
@@ -62,6 +64,22 @@ class StoreRecoveryTest {
             TestNodes.copyDisk(directory.resolve("backup"), store.spec(2).dataDir());
             store.startAll().awaitCopies(20);
             assertHolds(client, 20);
+        }
+    }
+
+    @Test
+    void aLargeUploadKeepsACopyOnTheNodeThatReceivesIt() {
+        try (var store = new TestStore(directory, 6, Map.of()).startAll()) {
+            S3Location all = S3Location.of(store.config);
+            try (var client = store.client(
+                    new S3Location(all.endpoints().subList(5, 6), all.region(), all.bucket(), all.prefix()))) {
+                for (int object = 0; object < 24; object++) {
+                    Retries.createOwn(Environment.SYSTEM, client, "large/" + object, new byte[4 << 20]);
+                }
+            }
+            store.awaitCopies(24);
+            // Its share is half. It gives up a draw that has taken too long, and avoids nodes that seem silent.
+            assertThat(store.blobs(5)).hasSizeGreaterThanOrEqualTo(20);
         }
     }
 
