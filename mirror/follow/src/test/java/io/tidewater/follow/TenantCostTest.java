@@ -124,6 +124,25 @@ class TenantCostTest {
     }
 
     @Test
+    void rowsThatAllTenantsAskForBesideTheirOwnAreFoundOnceForEachPosition() {
+        MirrorFollower node = indexedNode(environment, 1 << 28);
+        Filter shared = Filter.or(
+                Filter.equal(TIME, new Value.OfLong(SMALL)), Filter.above(TIME, new Value.OfLong(ROWS - 3), true));
+        List<Long> read = new ArrayList<>();
+        for (long tenant : List.of(1L, 2L, SMALL)) {
+            Scan scan = scans(
+                            node,
+                            ScanRequest.of(
+                                    ORDERS, COLUMNS, Filter.or(ordersOf(tenant).filter(), shared)))
+                    .getFirst();
+            assertThat(Scans.rows(scan)).hasSize(tenant == SMALL ? 203 : 204);
+            read.add(scan.counts().rows() - scan.counts().rowsSkipped());
+        }
+        assertThat(read.getFirst()).isGreaterThan(ROWS / 4);
+        assertThat(read.subList(1, 3)).allMatch(rows -> rows < ROWS / 10);
+    }
+
+    @Test
     void aColdTenantsPagesOfParentAndChildAreRequestedTogether() {
         MirrorFollower node = indexedNode(Environment.SYSTEM, NO_ROOM);
         var childRequested = new CompletableFuture<Boolean>();

@@ -269,6 +269,9 @@ class TenantModelTest {
             for (int i = 0; i < (orders > 1000 ? 5 : 16) && !rows.isEmpty(); i++) {
                 TenantStatement statement = TenantStatement.draw(random, tables, snapshot, rows, others);
                 reader.accept(statement);
+                if (others == TenantStatement.Others.FLAGGED) {
+                    reader.accept(statement); // It now shares the flagged rows.
+                }
                 if (i == 0) {
                     statement.checkPlainScans(plain);
                 }

@@ -4,12 +4,17 @@ import com.google.common.primitives.ImmutableIntArray;
 import io.tidewater.scan.split.TableParts;
 import io.tidewater.scan.view.TableCaches;
 import io.tidewater.scan.view.TablesAtBatch;
+import io.tidewater.table.filter.Filter;
 import io.tidewater.table.state.Ancestor;
 import io.tidewater.table.state.IndexDefinition;
 import io.tidewater.table.state.TableIndex;
 import io.tidewater.table.state.TableState;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A table's indexes at one position. All statements at that position share it. */
@@ -76,6 +81,16 @@ public final class IndexedTable {
         }
     }
 
+    private static final int MOST_COMMON_FILTERS = 8;
+
+    private record CommonKey(Filter filter, long indexId) {}
+
+    private static final class Common {
+        final AtomicInteger askers = new AtomicInteger();
+        volatile @Nullable CommonRows rows;
+    }
+
+    private final Map<CommonKey, Common> common = new ConcurrentHashMap<>();
     private final TablesAtBatch at;
     private final TableParts parts;
     private final TableCaches caches;
@@ -101,6 +116,17 @@ public final class IndexedTable {
         indexes.stream()
                 .filter(index -> read.contains(index.definition().id()))
                 .forEach(index -> index.view().prepare());
+    }
+
+    /** The rows that pass a filter, with an index's columns. The second statement to ask finds them, and others get null until then. */
+    public @Nullable CommonRows commonRows(
+            Filter filter, IndexDefinition index, Supplier<@Nullable CommonRows> finder) {
+        Common known = common.computeIfAbsent(
+                new CommonKey(filter, index.id()), _ -> common.size() < MOST_COMMON_FILTERS ? new Common() : null);
+        if (known != null && known.rows == null && known.askers.incrementAndGet() == 2) {
+            known.rows = finder.get();
+        }
+        return known == null ? null : known.rows;
     }
 
     public TableParts parts() {

@@ -207,7 +207,7 @@ public final class PageFinder {
     }
 
     private static PageSearch search(IndexView view, PageList pages, long[] labels, TailRows tail, Predicate filter) {
-        return new PageSearch(view, pages, labels, tail, Predicate.All.TRUE, List.of()).narrowed(filter);
+        return new PageSearch(view, pages, labels, tail, Predicate.All.TRUE, List.of(), null).narrowed(filter);
     }
 
     private static RunPages runPages(IndexView view) {

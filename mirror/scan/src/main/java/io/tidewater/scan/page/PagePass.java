@@ -83,7 +83,9 @@ public final class PagePass {
         int weight = cancellation.dealt().weightOfPages(index.isChild());
         fetch = view.caches().runPages().fetch(view.schema().id(), index, search.pages(), columns, weight);
         liveRowsLeft = new AtomicLong(search.mostLiveRows());
-        tailBlocks = Blocks.count(search.tail().size());
+        CommonRows common = search.common();
+        tailBlocks =
+                common != null ? common.blocks() : Blocks.count(search.tail().size());
         units = tailBlocks + search.pages().size();
     }
 

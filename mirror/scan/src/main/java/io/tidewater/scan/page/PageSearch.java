@@ -35,17 +35,30 @@ import org.jspecify.annotations.Nullable;
  *
  * @param labels ascending. If there are any, no other entry is wanted.
  * @param keyTerms further conditions, from joins
+ * @param common if there are any, they are all that it searches
  */
 public record PageSearch(
-        IndexView view, PageList pages, long[] labels, TailRows tail, Predicate filter, List<KeyTerm> keyTerms) {
+        IndexView view,
+        PageList pages,
+        long[] labels,
+        TailRows tail,
+        Predicate filter,
+        List<KeyTerm> keyTerms,
+        @Nullable CommonRows common) {
     /** A page that several tenants or values share is taken to have so many. */
     private static final int VALUES_PER_SHARED_PAGE = 8;
 
     record KeyTerm(Column column, JoinKeys keys) {}
 
+    /** A search of rows that are at hand, in the same table. */
+    public PageSearch among(CommonRows rows, Predicate condition) {
+        return new PageSearch(view, new PageList(), new long[0], TailRows.NONE, Predicate.All.TRUE, List.of(), rows)
+                .narrowed(condition);
+    }
+
     public PageSearch narrowed(Predicate term) {
         PageList left = filtered(pages, page -> term.verdict(pages.statistics(page)) != Verdict.NONE);
-        return new PageSearch(view, left, labels, tail, Predicate.All.of(List.of(filter, term)), keyTerms);
+        return new PageSearch(view, left, labels, tail, Predicate.All.of(List.of(filter, term)), keyTerms, common);
     }
 
     public PageSearch narrowed(Column column, JoinKeys keys) {
@@ -64,7 +77,8 @@ public record PageSearch(
                 ImmutableList.<KeyTerm>builder()
                         .addAll(keyTerms)
                         .add(new KeyTerm(column, keys))
-                        .build());
+                        .build(),
+                common);
     }
 
     /** For keys that are mostly recent, since a pass ends once it has found them all. */
@@ -107,12 +121,12 @@ public record PageSearch(
     private PageSearch with(IntStream numbers, TailRows rows) {
         var some = new PageList();
         numbers.forEachOrdered(page -> some.add(pages, page));
-        return new PageSearch(view, some, labels, rows, filter, keyTerms);
+        return new PageSearch(view, some, labels, rows, filter, keyTerms, common);
     }
 
     /** All of its pages, whatever their values, and the rows that it has found in the tail. */
     public long entries() {
-        long entries = tail.size();
+        long entries = tail.size() + (common == null ? 0L : common.size());
         for (int page = 0; page < pages.size(); page++) {
             entries += pages.rows(page);
         }
@@ -130,7 +144,7 @@ public record PageSearch(
         var others = new Predicate.All(terms);
         boolean filters = !terms.isEmpty();
 
-        double rows = tail.size();
+        double rows = tail.size() + (common == null ? 0 : common.size());
         for (int page = 0; page < pages.size(); page++) {
             BoundsOfPages.Integers bounds = pages.directory(page).integerBounds(sorted);
             boolean shared = labels.length > 0
@@ -146,7 +160,9 @@ public record PageSearch(
 
     /** What neither the runs nor the tail have, and its statistics cannot rule out. */
     public Split rest(List<Column> output) {
-        return view.rest().settled().rows() == 0 && view.rest().pending().isEmpty()
+        return common != null
+                        || (view.rest().settled().rows() == 0
+                                && view.rest().pending().isEmpty())
                 ? new Split(view.parts().table(), filter, output, List.of())
                 : SplitPlanner.plan(view.rest(), output, filterOfFiles());
     }

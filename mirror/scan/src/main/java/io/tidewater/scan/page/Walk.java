@@ -118,7 +118,11 @@ final class Walk {
             return false;
         }
         page = unit - pass.tailBlocks();
-        if (page < 0) {
+        CommonRows common = search.common();
+        if (common != null) {
+            block = common.block(unit);
+            count = passing(PageBlock.chooseAll(common.rows(unit), buffers.rows));
+        } else if (page < 0) {
             int first = unit * Blocks.ROWS;
             block = new TailBlock(search.tail(), first);
             int rows = PageBlock.chooseAll(Math.min(Blocks.ROWS, search.tail().size() - first), buffers.rows);

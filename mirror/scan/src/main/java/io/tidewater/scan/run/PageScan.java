@@ -5,6 +5,7 @@ import com.google.common.collect.Lists;
 import io.tidewater.base.Work;
 import io.tidewater.scan.Batch;
 import io.tidewater.scan.FirstRows;
+import io.tidewater.scan.Scan;
 import io.tidewater.scan.ScanCounts;
 import io.tidewater.scan.column.DecodedColumn;
 import io.tidewater.scan.column.ValueSet;
@@ -92,6 +93,14 @@ public final class PageScan implements TableScan {
     }
 
     private SplitScan scanOf(Split split) {
+        return splitScan(split, caches, reading);
+    }
+
+    public static Scan scanOf(Split split, TableCaches caches, Reading reading) {
+        return splitScan(split, caches, reading);
+    }
+
+    private static SplitScan splitScan(Split split, TableCaches caches, Reading reading) {
         return new SplitScan(split, caches.view(split.table()), reading, ScanCounts.NONE);
     }
 

@@ -23,9 +23,16 @@ import org.jspecify.annotations.Nullable;
  * by several columns, as in {@code buyer = 5 OR seller = 5}, take a search each, which leaves out the rows of those before it.
  *
  * @param column that of the first search, and {@code tenants} its tenants
- * @param others the scan for the choices that name no tenant, such as {@code is_public}, if there are any
+ * @param unnamed the choices that name no tenant, such as {@code is_public}
+ * @param others the scan for those, if there are any
  */
-record OwnSearch(Column column, Tenancy tenants, List<PageSearch> searches, List<Split> others, long rows) {
+record OwnSearch(
+        Column column,
+        Tenancy tenants,
+        List<PageSearch> searches,
+        List<Filter> unnamed,
+        List<Split> others,
+        long rows) {
     static final int MOST_TENANTS = 64;
 
     /** The tenants that the choices of an OR name in one column. */
@@ -63,7 +70,7 @@ record OwnSearch(Column column, Tenancy tenants, List<PageSearch> searches, List
         PageSearch search = index == null ? null : PageFinder.ofTenants(index.view(), tenants, filter);
         return search == null
                 ? null
-                : new OwnSearch(column, tenants, List.of(search), List.of(), search.estimatedRows());
+                : new OwnSearch(column, tenants, List.of(search), List.of(), List.of(), search.estimatedRows());
     }
 
     /** The first of its terms that lists tenants which have an index. */
@@ -129,6 +136,7 @@ record OwnSearch(Column column, Tenancy tenants, List<PageSearch> searches, List
                 each.getFirst().column,
                 each.getFirst().tenants,
                 each.stream().map(search -> search.searches.getFirst()).toList(),
+                unnamed,
                 others,
                 each.stream().mapToLong(OwnSearch::rows).sum()
                         + others.stream().mapToLong(Split::rows).sum());

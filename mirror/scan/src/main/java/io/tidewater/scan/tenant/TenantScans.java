@@ -6,6 +6,7 @@ import com.google.common.primitives.ImmutableIntArray;
 import io.tidewater.scan.Cancellation;
 import io.tidewater.scan.Scan;
 import io.tidewater.scan.ScanRequest;
+import io.tidewater.scan.page.CommonRows;
 import io.tidewater.scan.page.IndexView;
 import io.tidewater.scan.page.IndexedTable;
 import io.tidewater.scan.page.JoinKeys;
@@ -31,6 +32,7 @@ import io.tidewater.table.schema.Column;
 import io.tidewater.table.schema.Value;
 import io.tidewater.table.schema.ValueOrder;
 import io.tidewater.table.state.Ancestor;
+import io.tidewater.table.state.IndexDefinition;
 import io.tidewater.table.vector.ColumnVector;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -308,7 +310,15 @@ public final class TenantScans {
     }
 
     private void readOwn(Reference reference, OwnSearch own) {
-        PageScan scan = scanOf(reference, own.searches(), own.others(), Long.MAX_VALUE);
+        PageSearch common = own.others().isEmpty() ? null : commonSearch(reference, own);
+        PageScan scan = common == null
+                ? scanOf(reference, own.searches(), own.others(), Long.MAX_VALUE)
+                : scanOf(
+                        reference,
+                        Stream.concat(own.searches().stream(), Stream.of(common))
+                                .toList(),
+                        List.of(),
+                        Long.MAX_VALUE);
         TopN topN = reference.request.topN();
         // Beside a narrower table, few of its first rows would have partners.
         boolean leads = Arrays.stream(references)
@@ -327,6 +337,22 @@ public final class TenantScans {
         if (!own.others().isEmpty()) {
             SearchNotes.noteChoices(reference, own.column());
         }
+    }
+
+    /** In the place of its scan for the choices that name no tenant. Null unless their rows are few, and other statements want them too. */
+    private @Nullable PageSearch commonSearch(Reference reference, OwnSearch own) {
+        PageSearch first = own.searches().getFirst();
+        Split narrowed = own.others().getFirst();
+        IndexDefinition index = first.view().index().definition();
+        var choices = new Filter.Or(own.unnamed());
+        CommonRows rows = reference.table.commonRows(choices, index, () -> {
+            List<Column> columns = index.heldColumns(reference.schema());
+            Split all = SplitPlanner.plan(reference.parts(), columns, Predicate.of(choices, reference::column));
+            return all.rows() > 2 * narrowed.rows()
+                    ? null
+                    : CommonRows.of(PageScan.scanOf(all, caches, reading), columns);
+        });
+        return rows == null ? null : first.among(rows, narrowed.filter());
     }
 
     private void readChildren(Descent descent, IndexView index, JoinKeys parents) {
