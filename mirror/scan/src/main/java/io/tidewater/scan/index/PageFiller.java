@@ -27,6 +27,9 @@ final class PageFiller {
     /** At S3's latency that is about 150 MB/s, which leaves room on the link for queries. */
     private static final int BYTES_UNDER_WAY = 8 << 20;
 
+    /** A node that lacks most of its pages has few queries to leave room for, or else their misses would take half of the store. */
+    private static final int COLD_FACTOR = 2;
+
     private static final int MOST_REQUESTS = 48;
     private static final int MOST_REQUEST_BYTES = 1 << 20;
     /** A request costs about as much as receiving this many bytes that are not wanted. */
@@ -150,7 +153,8 @@ final class PageFiller {
         List<Request> next = needs.requests.subList(0, Math.min(needs.requests.size(), 4 * MOST_REQUESTS));
         long usualLength =
                 next.stream().mapToLong(request -> request.range.length()).sum() / next.size();
-        run(needs.requests, Math.clamp(BYTES_UNDER_WAY / usualLength, 1, MOST_REQUESTS), request -> {
+        int factor = needs.ownBytes > shelf.bytes() ? COLD_FACTOR : 1;
+        run(needs.requests, factor * Math.clamp(BYTES_UNDER_WAY / usualLength, 1, MOST_REQUESTS), request -> {
             KeptPages pages = room.get() > 0 ? shelf.open(request.part, request.part.directory()) : null;
             if (pages != null) {
                 long bytes = keep(request, pages);
