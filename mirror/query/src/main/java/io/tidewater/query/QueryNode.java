@@ -32,6 +32,7 @@ import io.tidewater.query.server.DescriptionWait;
 import io.tidewater.query.server.QueryBackend;
 import io.tidewater.query.shed.Shedding;
 import io.tidewater.query.table.FileSweep;
+import io.tidewater.query.table.LocalFiles;
 import io.tidewater.query.warm.WarmUp;
 import io.tidewater.scan.ReadException;
 import io.tidewater.table.access.AccessStore;
@@ -66,7 +67,8 @@ public final class QueryNode implements Node {
     private final ScheduledExecutorService userWatch = Threads.scheduler("users", 1);
 
     public static QueryNode start(NodeContext context, ObjectStore store) {
-        return new QueryNode(context, store);
+        return new QueryNode(
+                context, new LocalFiles(store, context.self().dataDir().resolve("temporary")));
     }
 
     @SuppressWarnings("FutureReturnValueIgnored") // It runs until the node closes.

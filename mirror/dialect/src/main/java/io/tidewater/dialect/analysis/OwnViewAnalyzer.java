@@ -94,6 +94,9 @@ final class OwnViewAnalyzer {
 
     void checkRead(Relation relation) {
         if ((analysis.bodies.isInside() || analysis.views.isInside()) && analysis.catalog.isOwn(relation)) {
+            if (relation.schema().equals("pg_temp")) {
+                throw PgException.unsupported("reading the temporary table " + relation.name() + " in this function");
+            }
             throw new PgException(
                     SqlState.UNDEFINED_TABLE,
                     "relation \"%s\" is a %s of the mirror's own, which the source's functions cannot read"

@@ -7,6 +7,7 @@ import io.tidewater.pgsql.SqlState;
 import io.tidewater.pgsql.codec.ClientEncoding;
 import io.tidewater.pgsql.codec.EncodedValues;
 import io.tidewater.pgsql.codec.InputStyle;
+import io.tidewater.pgsql.type.Datum;
 import io.tidewater.pgsql.type.Field;
 import io.tidewater.pgsql.type.PgType;
 import io.tidewater.pgsql.type.Values;
@@ -20,6 +21,11 @@ import java.util.function.Consumer;
 public final class CopyReader {
     private static final byte[] BYTE_ORDER_MARK = {(byte) 0xef, (byte) 0xbb, (byte) 0xbf};
 
+    private static final int SHOWN_BYTES = 100;
+
+    private final String table;
+    private final int[] starts;
+    private final int[] lengths;
     private final List<Field> fields;
     private final CopyOptions options;
     private final ZoneId zone;
@@ -38,7 +44,10 @@ public final class CopyReader {
     private int readAt;
     private int writeAt;
 
-    public CopyReader(List<Field> fields, CopyOptions options, ZoneId zone, Consumer<Values> rows) {
+    public CopyReader(String table, List<Field> fields, CopyOptions options, ZoneId zone, Consumer<Values> rows) {
+        this.table = table;
+        starts = new int[fields.size()];
+        lengths = new int[fields.size()];
         this.fields = fields;
         this.options = options;
         this.zone = zone;
@@ -95,6 +104,7 @@ public final class CopyReader {
         if (ended || (first && options.header() == CopyOptions.Header.PRESENT)) {
             return;
         }
+        boolean isSplit = false;
         try {
             boolean header = first && options.header() == CopyOptions.Header.MATCH;
             readCells(bytes, from, to, header);
@@ -102,13 +112,28 @@ public final class CopyReader {
             if (header) {
                 checkHeader();
             } else {
+                isSplit = true;
                 rows.accept(row);
                 rowCount++;
             }
         } catch (PgException e) {
-            throw e.withDetail(
-                    (e.detail() == null ? "" : e.detail() + " ") + "At line " + lineNumber + " of the COPY data.");
+            throw e.withContext("COPY %s, line %d%s".formatted(table, lineNumber, isSplit ? badCell(bytes) : ""));
         }
+    }
+
+    /** The first that is no value of its type, if any is. */
+    private String badCell(byte[] bytes) {
+        for (int i = 0; i < fields.size(); i++) {
+            try {
+                row.read(i, fields.get(i).type(), new Datum());
+            } catch (PgException _) {
+                String text = new String(bytes, starts[i], Math.min(lengths[i], SHOWN_BYTES), encoding.charset());
+                return ", column %s: \"%s%s\""
+                        .formatted(
+                                fields.get(i).name(), text.replace('\0', ' '), lengths[i] > SHOWN_BYTES ? "..." : "");
+            }
+        }
+        return "";
     }
 
     private void readCells(byte[] bytes, int from, int to, boolean header) {
@@ -122,6 +147,8 @@ public final class CopyReader {
             writeAt = start;
             boolean isNull = options.csv() ? readCsvCell(bytes, to, i) : readTextCell(bytes, to);
             row.set(i, header ? PgType.TEXT : fields.get(i).type().base(), false, start, isNull ? -1 : writeAt - start);
+            starts[i] = start;
+            lengths[i] = writeAt - start;
             readAt++;
         }
         if (readAt <= to && from < to) {

@@ -253,7 +253,7 @@ class CodecsAgainstPostgresTest {
             writer.writeHeader();
         }
         var reader = new CopyReader(
-                fields, CopyOptions.parse(TokenCursor.of(inOptions), CopyOptions.Direction.IN), zone, row -> {
+                "t", fields, CopyOptions.parse(TokenCursor.of(inOptions), CopyOptions.Direction.IN), zone, row -> {
                     writer.beginRow();
                     writer.writeText(row.text(0));
                     writer.writeText(row.text(1));

@@ -205,8 +205,8 @@ final class PortalRunner {
         if (copy.options().format() == CopyOptions.Format.BINARY) {
             throw PgException.unsupported("COPY FROM in the binary format");
         }
-        var reader =
-                new CopyReader(copy.fields(), copy.options(), client.settings().zone(), copy.rows());
+        var reader = new CopyReader(
+                copy.table(), copy.fields(), copy.options(), client.settings().zone(), copy.rows());
         reader.readAs(
                 client.settings().state().inputStyle(),
                 ClientEncoding.named(client.settings().get("client_encoding")));

@@ -77,7 +77,8 @@ public sealed interface Result {
     record CopyOut(List<Field> fields, CopyOptions options, Rows rows) implements Result {}
 
     /** {@code COPY … FROM STDIN}. Each row is valid only during the call that receives it. */
-    record CopyIn(List<Field> fields, CopyOptions options, Consumer<Values> rows, Runnable atEnd) implements Result {}
+    record CopyIn(String table, List<Field> fields, CopyOptions options, Consumer<Values> rows, Runnable atEnd)
+            implements Result {}
 
     /** {@code COPY … FROM STDIN}, for a session that reads the format itself. Each part is valid only during its call. */
     record CopyBytes(int columns, boolean binary, Consumer<ByteBuffer> parts, Supplier<Done> atEnd) implements Result {}

@@ -149,7 +149,7 @@ final class ScratchBackend implements Backend {
                     List.of(),
                     List::of,
                     _ -> in
-                            ? new Result.CopyIn(NOTE_FIELDS, options, this::insert, () -> {})
+                            ? new Result.CopyIn("notes", NOTE_FIELDS, options, this::insert, () -> {})
                             : new Result.CopyOut(NOTE_FIELDS, options, Result.Rows.ofText(notes)));
         }
 

@@ -26,7 +26,6 @@ import io.tidewater.query.session.SessionReads;
 import io.tidewater.query.setting.SessionConventions;
 import io.tidewater.query.setting.SettingsRead;
 import io.tidewater.query.setting.SourceSettings;
-import io.tidewater.table.access.Rights;
 import io.tidewater.table.schema.AskedSettings;
 import io.tidewater.table.schema.Attributes;
 import java.time.temporal.ChronoUnit;
@@ -187,16 +186,7 @@ final class CompanionAsker implements Asker {
 
     @Override
     public boolean hasPrivilegesOf(String role) {
-        Rights rights = standpoint.meaning().rights();
-        return rights.grants().owner()
-                || rights.role()
-                        .filter(acting -> acting.role().superuser()
-                                || rights.access()
-                                        .role(role)
-                                        .filter(other -> acting.hasPrivilegesOf(
-                                                other.role().oid()))
-                                        .isPresent())
-                        .isPresent();
+        return standpoint.meaning().rights().hasPrivilegesOf(role);
     }
 
     @Override

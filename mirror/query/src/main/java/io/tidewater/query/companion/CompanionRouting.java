@@ -80,6 +80,9 @@ public final class CompanionRouting {
         if (!isOn) {
             return inMirror.get();
         } else if (temporaryNames.occurIn(sql, declaredTypes)) {
+            if (temporaryNames.writesLastingTable(sql)) {
+                throw fromCompanionsTable(inMirror);
+            }
             var routed = new Routed(sql, declaredTypes, null, null);
             routed.withoutTemporaries =
                     session.useIn(SqlText.of(sql)).writes() ? null : () -> prepare(sql, declaredTypes, inMirror);
@@ -88,21 +91,26 @@ public final class CompanionRouting {
         try {
             return new Routed(sql, declaredTypes, inMirror.get(), null);
         } catch (PgException e) {
-            if (writesTemporaryTable(sql, e)) {
+            if (writesTemporaryTable(sql, e) || (mayBeAnswered(e) && temporaryNames.areWrittenBy(sql))) {
                 return new Routed(sql, declaredTypes, null, null);
-            } else if (mayBeAnswered(e) && !writesOwnTable(sql)) {
+            } else if (mayBeAnswered(e) && !temporaryNames.writesLastingTable(sql)) {
                 return new Routed(sql, declaredTypes, null, e);
             }
             throw e;
         }
     }
 
-    private static boolean writesOwnTable(String sql) {
+    /** The companion can change nothing that lasts. What the mirror has against the table itself comes first. */
+    private static PgException fromCompanionsTable(Supplier<Statement> inMirror) {
         try {
-            return Command.parse(sql) instanceof Command.Write;
-        } catch (PgException _) {
-            return false;
+            var _ = inMirror.get();
+        } catch (PgException e) {
+            if (e.state() != SqlState.UNDEFINED_TABLE) {
+                return e;
+            }
         }
+        return PgException.unsupported("writing a lasting table from a temporary one that the companion holds")
+                .withHint("Give the temporary table no constraint, index or UPDATE, which move it there.");
     }
 
     /** PostgreSQL looks up the tables of these commands only when they run, by when a temporary one may have been created. */
@@ -125,8 +133,9 @@ public final class CompanionRouting {
 
     private boolean writesTemporaryTable(String sql, PgException refusal) {
         return (refusal.state() == SqlState.READ_ONLY_SQL_TRANSACTION
-                        || refusal.state() == SqlState.FEATURE_NOT_SUPPORTED)
-                && session.useIn(SqlText.of(sql)).writes();
+                        || refusal.state() == SqlState.FEATURE_NOT_SUPPORTED
+                        || refusal.state() == SqlState.PROGRAM_LIMIT_EXCEEDED)
+                && temporaryNames.areWrittenBy(sql);
     }
 
     private boolean mayBeAnswered(PgException error) {
@@ -197,12 +206,17 @@ public final class CompanionRouting {
             } else if (inMirror == null) {
                 return explaining(refusal, () -> first.execute(parameters));
             } else if (temporaryNames.occurIn(sql, declaredTypes)) {
+                if (temporaryNames.writesLastingTable(sql)) {
+                    throw fromCompanionsTable(() -> inMirror);
+                }
                 return explaining(null, () -> inCompanion(parameters));
             }
             try {
                 return inMirror.execute(parameters);
             } catch (PgException e) {
-                if (mayBeAnswered(e) && Command.parse(sql).queryInside().isPresent()) {
+                if (writesTemporaryTable(sql, e)) {
+                    return explaining(null, () -> inCompanion(parameters));
+                } else if (mayBeAnswered(e) && Command.parse(sql).queryInside().isPresent()) {
                     return explaining(e, () -> inCompanion(parameters));
                 } else if (DataErrors.isDoubted(e)) {
                     return despite(e, parameters);

@@ -37,6 +37,7 @@ import io.tidewater.query.session.SessionReads;
 import io.tidewater.query.session.SessionStatement;
 import io.tidewater.query.session.SessionStatement.Kind;
 import io.tidewater.query.session.Shared;
+import io.tidewater.query.session.ViewChange;
 import io.tidewater.query.view.ViewCommand;
 import java.util.ArrayList;
 import java.util.List;
@@ -56,6 +57,7 @@ public final class CompanionStatements {
     private final Cursors cursors;
     private final CompanionSession session;
     private final TemporaryNames temporaryNames;
+    private final HandOver handOver;
 
     /** The data of a COPY, which the client may never finish. */
     private @Nullable Spool arriving;
@@ -75,11 +77,21 @@ public final class CompanionStatements {
         this.cursors = cursors;
         this.session = session;
         this.temporaryNames = temporaryNames;
+        handOver = new HandOver(
+                temporaryNames,
+                shared.companion(),
+                (sql, input) -> execute(
+                                sql,
+                                new CompanionSession.Request(SqlText.of(sql), List.of()),
+                                new EncodedValues(),
+                                input)
+                        .close());
     }
 
     /** @throws Declined as its runs may too */
     Statement prepare(String sql, List<PgType> declaredTypes) {
         SqlText text = SqlText.of(sql).withoutDatabase(client.database());
+        handOver.forStatement(sql);
         TemporaryUse use = session.useIn(text);
 
         if (use.writes() && use.copiesIn()) {
@@ -98,9 +110,7 @@ public final class CompanionStatements {
                     List::of,
                     () -> copyOut(sql, copy.table().orElseThrow(), copy.options()));
         } else if (command instanceof Command.Define(ViewCommand change)) {
-            throw new PgException(
-                    SqlState.READ_ONLY_SQL_TRANSACTION,
-                    "cannot execute %s on lasting and temporary objects together".formatted(change.tag()));
+            throw ViewChange.mixing(change.tag());
         }
         var query = new Described(
                 sql,
@@ -171,6 +181,7 @@ public final class CompanionStatements {
         }
 
         CompanionRows run(Values values) {
+            handOver.forStatement(statement);
             CompanionRows rows = execute(statement, new CompanionSession.Request(text, parameterTypes), values, null);
             fields = rows.fields();
             return rows;
@@ -224,6 +235,7 @@ public final class CompanionStatements {
 
     /** Each run looks the table up anew. */
     private Result copyOut(String statement, Command.CopiedTable table, CopyOptions options) {
+        handOver.forStatement(statement);
         if (session.temporaryRelations().stream().noneMatch(it -> it.name().equals(table.name()) && it.kind() == 'r')) {
             throw new PgException(
                             SqlState.WRONG_OBJECT_TYPE,
@@ -264,6 +276,7 @@ public final class CompanionStatements {
                 new PreparedQuery.Parameters(List.of(), Map.of()),
                 List::of,
                 values -> {
+                    handOver.forStatement(given.sql());
                     SqlText text = SqlText.of(withColumns(given));
                     checkSyntax(given.sql());
                     int from = text.words()

@@ -1,6 +1,8 @@
 package io.tidewater.query.companion;
 
 import io.tidewater.companion.CompanionSession;
+import io.tidewater.companion.TemporaryRelation;
+import io.tidewater.companion.TemporaryUse;
 import io.tidewater.companion.schema.SqlText;
 import io.tidewater.dialect.Relation.Name;
 import io.tidewater.dialect.Translator;
@@ -13,21 +15,29 @@ import io.tidewater.pgwire.server.Client;
 import io.tidewater.query.session.Command;
 import io.tidewater.query.session.PreparedQuery;
 import io.tidewater.query.session.QueryRunner;
+import io.tidewater.query.session.TemporaryTables;
 import io.tidewater.query.setting.SessionConventions;
 import io.tidewater.query.system.SearchPath;
 import io.tidewater.query.table.TableCommand;
+import io.tidewater.query.view.StoredTable;
 import io.tidewater.query.view.ViewCommand;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /**
- * Tells whether a statement uses a temporary table, by resolving its names. Sharing a word with one means nothing, since that may be a
+ * Tells whether a statement uses one of the companion's temporary tables, by resolving its names. Sharing a word with one means nothing, since that may be a
  * column, an alias, or a table that comes first on the search path.
  */
-public record TemporaryNames(Client client, QueryRunner runner, CompanionSession companion) {
+public record TemporaryNames(Client client, QueryRunner runner, CompanionSession companion, TemporaryTables local) {
     /** It is also true where only PostgreSQL can parse the statement, so that the companion has to resolve its names. */
     boolean occurIn(String sql, List<PgType> declaredTypes) {
-        if (!companion.hasTemporaryTables()) {
+        if (!local.all().isEmpty()
+                && sql.contains(TemporaryRelation.SCHEMA)
+                && !localIn(SqlText.of(sql)).isEmpty()) {
+            return true; // Only the companion knows the catalog's name for their schema.
+        } else if (!companion.hasTemporaryTables()) {
             return false;
         }
         SqlText text = SqlText.of(sql);
@@ -52,11 +62,46 @@ public record TemporaryNames(Client client, QueryRunner runner, CompanionSession
         return queriesIn(command).anyMatch(query -> findsOne(sql, query, declaredTypes));
     }
 
+    /** The node's own temporary tables whose names it has. */
+    List<StoredTable> localIn(SqlText text) {
+        return local.all().stream()
+                .filter(table -> text.words()
+                        .anyMatch(index ->
+                                text.at(index).text().equals(table.name().name())))
+                .toList();
+    }
+
+    /** Whether it writes a temporary table, of the companion's or of the node's own. */
+    boolean areWrittenBy(String sql) {
+        return new TemporaryUse(SqlText.of(sql), names()).writes() && !writesLastingTable(sql);
+    }
+
+    boolean writesLastingTable(String sql) {
+        try {
+            return Command.parse(SqlText.of(sql).sql()) instanceof Command.Write(TableCommand change, var _)
+                    && !change.createsTemporary()
+                    && change.targets().stream()
+                            .noneMatch(name -> name.schema().equals(StoredTable.TEMPORARY)
+                                    || (name.schema().isEmpty() && names().contains(name.name())));
+        } catch (PgException _) {
+            return false;
+        }
+    }
+
+    private Set<String> names() {
+        Set<String> all = new HashSet<>(companion.temporaryNames());
+        local.all().forEach(table -> all.add(table.name().name()));
+        return all;
+    }
+
     /** With one for each relation that it names outside a query. */
     private static Stream<String> queriesIn(Command command) {
         return switch (command) {
             case Command.Lock(List<String> tables) -> tables.stream().map("TABLE "::concat);
             case Command.Define(ViewCommand change) -> queriesIn(change);
+            case Command.Write(TableCommand.Create create, var _)
+            when create.createsTemporary() ->
+                Stream.concat(queriesOf(List.of(new Name("", create.name().name()))), create.rows().stream());
             case Command.Write(TableCommand change, var _) ->
                 Stream.concat(queriesOf(change.targets()), change.rows().stream());
             default -> command.queryInside().stream();
@@ -67,14 +112,7 @@ public record TemporaryNames(Client client, QueryRunner runner, CompanionSession
         return switch (change) {
             case ViewCommand.InDatabase inner -> queriesIn(inner.command());
             case ViewCommand.CreateView create -> Stream.of(create.query());
-            case ViewCommand.Rename rename -> queriesOf(List.of(rename.name()));
-            case ViewCommand.RenameColumn rename -> queriesOf(List.of(rename.name()));
-            case ViewCommand.Drop drop -> queriesOf(drop.names());
-            case ViewCommand.Comment comment -> queriesOf(List.of(comment.name()));
-            case ViewCommand.CreateSchema _,
-                    ViewCommand.RenameSchema _,
-                    ViewCommand.DropSchemas _,
-                    ViewCommand.CommentOnSchema _ -> Stream.empty();
+            default -> queriesOf(change.targets());
         };
     }
 

@@ -259,6 +259,10 @@ public final class QueryPlan {
         return !ownTables.isEmpty();
     }
 
+    public boolean readsLastingTable() {
+        return !Iterables.all(ownTables, StoredTable::isTemporary);
+    }
+
     public List<StoredTable> ownTables() {
         return ownTables;
     }

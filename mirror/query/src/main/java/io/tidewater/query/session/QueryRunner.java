@@ -3,6 +3,7 @@ package io.tidewater.query.session;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tidewater.base.Environment;
 import io.tidewater.companion.CompanionSession;
+import io.tidewater.companion.TemporaryRelation;
 import io.tidewater.dialect.Actor;
 import io.tidewater.dialect.Catalog;
 import io.tidewater.dialect.Conventions;
@@ -23,6 +24,7 @@ import io.tidewater.engine.result.AnswerRows;
 import io.tidewater.follow.Database;
 import io.tidewater.pgsql.PgException;
 import io.tidewater.pgsql.SqlState;
+import io.tidewater.pgsql.codec.EncodedValues;
 import io.tidewater.pgsql.lexer.LiteralRules;
 import io.tidewater.pgsql.type.PgType;
 import io.tidewater.pgsql.type.Values;
@@ -49,6 +51,7 @@ import io.tidewater.query.system.SourceIdentifiers;
 import io.tidewater.query.view.NamedObjects;
 import io.tidewater.query.view.OwnObjects;
 import io.tidewater.query.view.OwnState;
+import io.tidewater.query.view.StoredTable;
 import io.tidewater.query.warm.Workload;
 import io.tidewater.scan.ReadException;
 import io.tidewater.scan.snapshot.Snapshot;
@@ -67,6 +70,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Takes one session's queries through their steps: find the position, translate, check grants, bind and compute. */
@@ -275,6 +279,11 @@ public final class QueryRunner implements AutoCloseable {
         return run(query, parameters, _ -> {});
     }
 
+    /** Runs a query on behalf of another statement. */
+    public QueryRows readAside(String query) {
+        return run(prepare(query, query, List.of()), new EncodedValues());
+    }
+
     /** Runs one of the queries that make up a statement. It must give what the rights would with which that began. */
     public QueryRows runAsPart(Standpoint of, PreparedQuery query, Values parameters) {
         return run(query, parameters, bound -> {
@@ -417,8 +426,8 @@ public final class QueryRunner implements AutoCloseable {
                     state -> current(enter(defining, query.named().among(state.objects())), query);
             OwnState likely = views.state();
             Translated first = translation.apply(likely);
-            OwnState own = first.plan().readsOwnTable() ? views.stateForRead() : likely;
-            Translated translated = first.plan().readsOwnTable() ? translation.apply(own) : first;
+            OwnState own = first.plan().readsLastingTable() ? views.stateForRead() : likely;
+            Translated translated = first.plan().readsLastingTable() ? translation.apply(own) : first;
             QueryPlan plan = translated.plan();
             if (snapshot == null && !plan.readsOnlyNodeState()) {
                 throw new NeedsPosition();
@@ -431,7 +440,7 @@ public final class QueryRunner implements AutoCloseable {
                     () -> namespaceAt(defining, own.objects()),
                     own,
                     () -> conventions.meaning().path(),
-                    companion.temporaryRelations(),
+                    this::temporaryRelations,
                     snapshot != null && plan.readsOwnTable() ? withTables(snapshot, plan, own) : snapshot,
                     reads);
             defining.ifPresent(at -> coexistence.require(
@@ -513,8 +522,15 @@ public final class QueryRunner implements AutoCloseable {
         }
     }
 
+    private List<TemporaryRelation> temporaryRelations() {
+        return Stream.concat(
+                        companion.temporaryRelations().stream(),
+                        views.temporaries().described())
+                .toList();
+    }
+
     private Snapshot withTables(Snapshot snapshot, QueryPlan plan, OwnState own) {
-        if (reads.readsPast()) {
+        if (reads.readsPast() && plan.readsLastingTable()) {
             throw new PgException(
                     SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
                     "%s cannot be used with a table of the mirror's own, which has no past".formatted(PastRules.AS_OF));
@@ -659,8 +675,11 @@ public final class QueryRunner implements AutoCloseable {
     private Rights authorize(QueryPlan plan) {
         Rights held = conventions.meaning().rights();
         plan.require(held);
+        for (StoredTable table : plan.ownTables()) {
+            views.temporaries().requireUse(table, held);
+        }
         for (String name : plan.translation().hideable()) {
-            if (companion.isTemporary(name)) {
+            if (companion.isTemporary(name) || views.temporaries().has(name)) {
                 throw PgException.unsupported("reading the temporary table " + name + " in this function");
             }
         }

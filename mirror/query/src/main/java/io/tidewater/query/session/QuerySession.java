@@ -3,7 +3,6 @@ package io.tidewater.query.session;
 import io.tidewater.base.Settings;
 import io.tidewater.companion.CompanionSession;
 import io.tidewater.dialect.Translator;
-import io.tidewater.engine.QueryEngine;
 import io.tidewater.follow.Database;
 import io.tidewater.pgsql.PgException;
 import io.tidewater.pgsql.SqlState;
@@ -38,6 +37,7 @@ public final class QuerySession implements Session {
     private final Shared shared;
     private final Client client;
     private final SessionReads reads;
+    private final TemporaryTables temporaries;
     private final SessionViews views;
     private final QueryRunner runner;
     private final TableStatements tables;
@@ -57,11 +57,12 @@ public final class QuerySession implements Session {
                 shared.context().environment(),
                 shared.context().get(Settings.TABLES_RETENTION));
         cursors = new Cursors(client);
-        views = new SessionViews(shared, reads, client);
+        temporaries = new TemporaryTables(shared.tables(), client);
+        views = new SessionViews(shared, reads, client, temporaries);
         companion = new CompanionSession(shared.companion());
         runner = new QueryRunner(shared, client, reads, views, companion);
         tables = new TableStatements(shared, client, reads, views, runner);
-        var temporaryNames = new TemporaryNames(client, runner, companion);
+        var temporaryNames = new TemporaryNames(client, runner, companion, temporaries);
         companionStatements =
                 new CompanionStatements(shared, client, reads, runner, cursors, companion, temporaryNames);
         routing = new CompanionRouting(
@@ -142,7 +143,7 @@ public final class QuerySession implements Session {
             case Command.Lock lock ->
                 SessionStatement.withoutQuery(Kind.CONTROL, declaredTypes, List::of, () -> lock(sql, lock));
             case Command.Define(ViewCommand change) ->
-                SessionStatement.withoutQuery(Kind.COMMAND, declaredTypes, List::of, () -> define(sql, change));
+                SessionStatement.withoutQuery(Kind.COMMAND, declaredTypes, List::of, () -> tables.define(sql, change));
             case Command.Write write -> tables.prepare(sql, write, declaredTypes);
             case Command.Close close ->
                 SessionStatement.withoutQuery(
@@ -167,18 +168,6 @@ public final class QuerySession implements Session {
                     .note(client, query.reading().translated().plan().form().id(), query.query(), values, startNanos);
         }
         return rows;
-    }
-
-    private Result define(String sql, ViewCommand command) {
-        return views.changing(
-                command.tag(),
-                () -> runner.atOnePosition(sql, false, standpoint -> {
-                    var change = new ViewChange(shared.users(), client, standpoint);
-                    views.change(
-                            standpoint.meaning().rights().grants(),
-                            QueryEngine.work(reads::checkWanted, () -> change.of(command)));
-                    return Result.Done.of(command.tag());
-                }));
     }
 
     private Result lock(String sql, Command.Lock lock) {
@@ -243,24 +232,29 @@ public final class QuerySession implements Session {
 
     @Override
     public Runnable savepoint() {
-        List<Runnable> undo = List.of(cursors.savepoint(), companion.savepoint(), views.savepoint());
+        List<Runnable> undo =
+                List.of(cursors.savepoint(), companion.savepoint(), views.savepoint(), temporaries.savepoint());
         return () -> undo.forEach(Runnable::run);
     }
 
     @Override
     public void discard() {
         cursors.closeAll();
+        temporaries.close();
         companion.close();
     }
 
     @Override
     public boolean hasTemporaryTables() {
-        return companion.hasTemporaryTables();
+        return companion.hasTemporaryTables() || !temporaries.all().isEmpty();
     }
 
     @Override
     public void dropTemporaryTables() {
-        companion.dropTemporaryTables();
+        temporaries.dropAll();
+        if (companion.hasTemporaryTables()) {
+            companion.dropTemporaryTables();
+        }
     }
 
     @Override
@@ -297,6 +291,7 @@ public final class QuerySession implements Session {
     private void endTransaction(boolean committed) {
         cursors.endTransaction(committed);
         views.endTransaction();
+        temporaries.endTransaction(committed, !cursors.isEmpty());
         reads.endTransaction();
         runner.endTransaction();
         tables.forgetCopy();
@@ -329,6 +324,7 @@ public final class QuerySession implements Session {
     @Override
     public void close() {
         cursors.closeAll();
+        temporaries.close();
         runner.close();
         companion.close();
     }

@@ -67,6 +67,7 @@ final class SessionViews {
 
     private final Users users;
     private final TableFiles tables;
+    private final TemporaryTables temporaries;
     private final SessionReads reads;
     private final Client client;
     /** Each gives back what a change, or a savepoint's copy of the lists, has been charged. */
@@ -82,7 +83,8 @@ final class SessionViews {
 
     private boolean isChanging;
 
-    SessionViews(Shared shared, SessionReads reads, Client client) {
+    SessionViews(Shared shared, SessionReads reads, Client client, TemporaryTables temporaries) {
+        this.temporaries = temporaries;
         this.client = client;
         users = shared.users();
         tables = shared.tables();
@@ -93,10 +95,19 @@ final class SessionViews {
         return state().objects();
     }
 
+    /** With the session's temporary tables. */
     OwnState state() {
+        return temporaries.addedTo(lasting());
+    }
+
+    private OwnState lasting() {
         return pending != null
                 ? pending.result
                 : held != null ? held : users.views().state();
+    }
+
+    TemporaryTables temporaries() {
+        return temporaries;
     }
 
     /** For a read of tables, which must show every commit that ended before it began. */
@@ -151,9 +162,9 @@ final class SessionViews {
     /** One who may write may just have done so on another node. Returns whether the plan has proved outdated. */
     @CanIgnoreReturnValue
     boolean catchUpFor(QueryPlan plan, Grants reader) {
-        boolean readsOwn = plan.readsOwnTable() || plan.readsOwnView();
+        boolean readsOwn = plan.readsLastingTable() || plan.readsOwnView();
         if (!(readsOwn || plan.listsViews())
-                || !(plan.readsOwnTable()
+                || !(plan.readsLastingTable()
                         || reader.owner()
                         || seen().schemas().stream().anyMatch(schema -> seen().isGiven(schema.name(), reader)))) {
             return false;
@@ -217,7 +228,7 @@ final class SessionViews {
     }
 
     void change(Grants writer, Consumer<Draft> edit) {
-        Pending changed = (pending != null ? pending : new Pending(state())).plus(new Change(writer, edit));
+        Pending changed = (pending != null ? pending : new Pending(lasting())).plus(new Change(writer, edit));
         releases.add(client.keep("this change of a view or table", BYTES_OF_A_CHANGE));
         pending = changed;
     }

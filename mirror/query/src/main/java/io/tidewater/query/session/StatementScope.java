@@ -54,7 +54,7 @@ final class StatementScope implements RunScope {
 
     private final OwnState own;
     private final Supplier<SearchPath> searchPath;
-    private final List<TemporaryRelation> temporaries;
+    private final Supplier<List<TemporaryRelation>> temporaries;
     private final SessionReads reads;
     private final Map<Relation.Table, SystemRows> tables = new HashMap<>();
     private final SettingChanges changes;
@@ -70,7 +70,7 @@ final class StatementScope implements RunScope {
             Supplier<RelationNamespace> namespace,
             OwnState own,
             Supplier<SearchPath> searchPath,
-            List<TemporaryRelation> temporaries,
+            Supplier<List<TemporaryRelation>> temporaries,
             @Nullable Snapshot snapshot,
             SessionReads reads) {
         this.shared = shared;
@@ -142,7 +142,7 @@ final class StatementScope implements RunScope {
     }
 
     private CatalogRows catalog() {
-        return namespace.get().catalogRows(rights, searchPath(), DumpWarnings.isDump(client), temporaries);
+        return namespace.get().catalogRows(rights, searchPath(), DumpWarnings.isDump(client), temporaries.get());
     }
 
     private PolicyRows policies() {
@@ -243,7 +243,8 @@ final class StatementScope implements RunScope {
                         isTrue(arguments.getFirst())
                                 ? allSearched()
                                 : existing(searchPath().schemas()));
-            case "pg_my_temp_schema" -> temporaries.isEmpty() ? 0L : CatalogRows.schemaOid(TemporaryRelation.SCHEMA);
+            case "pg_my_temp_schema" ->
+                temporaries.get().isEmpty() ? 0L : CatalogRows.schemaOid(TemporaryRelation.SCHEMA);
             case "current_setting" -> {
                 if (arguments.size() > 2) {
                     TuningSettings.requireNotAmong(
@@ -317,7 +318,7 @@ final class StatementScope implements RunScope {
     }
 
     private List<String> allSearched() {
-        Stream<String> temporary = temporaries.isEmpty() ? Stream.empty() : Stream.of(TemporaryRelation.SCHEMA);
+        Stream<String> temporary = temporaries.get().isEmpty() ? Stream.empty() : Stream.of(TemporaryRelation.SCHEMA);
         return Stream.concat(temporary, existing(searchPath().withImplicit()).stream())
                 .toList();
     }

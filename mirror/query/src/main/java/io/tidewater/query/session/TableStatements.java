@@ -17,7 +17,6 @@ import io.tidewater.pgwire.server.Result;
 import io.tidewater.pgwire.server.Statement;
 import io.tidewater.query.plan.QueryPlan;
 import io.tidewater.query.session.SessionStatement.Kind;
-import io.tidewater.query.system.RelationNamespace;
 import io.tidewater.query.table.CopiedRows;
 import io.tidewater.query.table.DeletedRows;
 import io.tidewater.query.table.StoredTypes;
@@ -42,12 +41,37 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** Runs one session's {@link TableCommand}s. Each stores its files at once, and leaves a change that names them to the commit. */
+/** Runs one session's changes to the mirror's own objects and to the node's temporary tables. Each stores its files at once, and leaves a change that names them to the commit. */
 final class TableStatements {
-    /** The work of one statement, which sees one state of the mirror's own objects throughout. */
-    private record Step(ViewChange names, RelationNamespace namespace, OwnState state, Grants writer) {
+    /** The work of one statement, on lasting tables or on temporary ones. */
+    private final class Step {
+        final ViewChange names;
+        final QueryRunner.Standpoint standpoint;
+        final OwnState state;
+        final Grants writer;
+        final boolean isTemporary;
+
+        Step(QueryRunner.Standpoint standpoint, List<Name> targets, String tag, boolean createsTemporary) {
+            this.standpoint = standpoint;
+            names = new ViewChange(shared.users(), client, standpoint);
+            state = standpoint.own();
+            writer = standpoint.meaning().rights().grants();
+            List<StoredTable> temporary = names.temporaryTables(targets, tag);
+            temporary.forEach(table ->
+                    views.temporaries().requireUse(table, standpoint.meaning().rights()));
+            isTemporary = createsTemporary || !temporary.isEmpty();
+        }
+
         Draft draft() {
-            return new Draft(state.objects(), state, writer);
+            return isTemporary ? views.temporaries().draft() : new Draft(state.objects(), state, writer);
+        }
+
+        void change(Consumer<Draft> edit) {
+            if (isTemporary) {
+                views.temporaries().change(edit);
+            } else {
+                views.change(writer, edit);
+            }
         }
 
         StoredTable target(Name written, Sort sort, String tag) {
@@ -90,13 +114,12 @@ final class TableStatements {
     }
 
     private Step checked(QueryRunner.Standpoint standpoint, Command.Write write) {
-        OwnState state = standpoint.own();
-        var names = new ViewChange(shared.users(), client, standpoint);
         var step = new Step(
-                names,
-                standpoint.namespace(),
-                state,
-                standpoint.meaning().rights().grants());
+                standpoint,
+                write.change().targets(),
+                write.change().tag(),
+                write.change().createsTemporary());
+        ViewChange names = step.names;
         write.databases().forEach(names::requireDatabase);
         switch (write.change()) {
             case TableCommand.Create create -> {
@@ -113,6 +136,8 @@ final class TableStatements {
                 insert.columns().forEach(column -> Draft.numberOf(table, column));
             }
             case TableCommand.Refresh _ -> {}
+            case TableCommand.Analyze analyze ->
+                analyze.targets().forEach(name -> names.existing(name, "relation", false, analyze.tag()));
             case TableCommand other -> other.targets().forEach(name -> step.target(name, Sort.TABLE, other.tag()));
         }
         return step;
@@ -120,23 +145,69 @@ final class TableStatements {
 
     private Result execute(String sql, Command.Write write, @Nullable PreparedQuery query, Values values) {
         reads.pin();
-        return views.changing(write.change().tag(), () -> {
-            Step step = runner.atOnePosition(sql, false, standpoint -> checked(standpoint, write));
-            return switch (write.change()) {
-                case TableCommand.Create create -> create(step, create, Objects.requireNonNull(query), values);
-                case TableCommand.Insert insert -> insert(step, insert, Objects.requireNonNull(query), values);
-                case TableCommand.Delete delete -> delete(step, delete, Objects.requireNonNull(query), values);
-                case TableCommand.Refresh refresh -> refresh(step, refresh, sql);
-                case TableCommand.CopyIn copy -> copy(step, copy);
-                case TableCommand.Truncate truncate -> truncate(step, truncate);
-                case TableCommand.Refused refused -> throw refused.error();
-            };
-        });
+        TableCommand command = write.change();
+        boolean writesOnlyRows = command instanceof TableCommand.OfOne || command instanceof TableCommand.Analyze;
+        return run(
+                sql,
+                command.tag(),
+                command.createsTemporary(),
+                writesOnlyRows,
+                standpoint -> checked(standpoint, write),
+                step -> {
+                    return switch (write.change()) {
+                        case TableCommand.Create create -> create(step, create, Objects.requireNonNull(query), values);
+                        case TableCommand.Insert insert -> insert(step, insert, Objects.requireNonNull(query), values);
+                        case TableCommand.Delete delete -> delete(step, delete, Objects.requireNonNull(query), values);
+                        case TableCommand.Refresh refresh -> refresh(step, refresh, sql);
+                        case TableCommand.CopyIn copy -> copy(step, copy);
+                        case TableCommand.Truncate truncate -> truncate(step, truncate);
+                        case TableCommand.Analyze analyze -> Result.Done.of(analyze.tag());
+                        case TableCommand.Refused refused -> throw refused.error();
+                    };
+                });
+    }
+
+    Result define(String sql, ViewCommand command) {
+        return run(
+                sql,
+                command.tag(),
+                false,
+                false,
+                standpoint -> new Step(standpoint, command.targets(), command.tag(), false),
+                step -> {
+                    if (step.isTemporary && !(command instanceof ViewCommand.Drop)) {
+                        throw PgException.unsupported(command.tag() + " on a temporary table");
+                    }
+                    step.change(QueryEngine.work(reads::checkWanted, () -> step.names.of(command)));
+                    return Result.Done.of(command.tag());
+                });
+    }
+
+    /** A change of temporary tables needs no word from the store. As in PostgreSQL, a read-only transaction may write their rows. */
+    private Result run(
+            String sql,
+            String tag,
+            boolean createsTemporary,
+            boolean writesOnlyRows,
+            Function<QueryRunner.Standpoint, Step> start,
+            Function<Step, Result> work) {
+        if (createsTemporary || !views.temporaries().all().isEmpty()) {
+            Step step = runner.atOnePosition(sql, false, start);
+            if (step.isTemporary) {
+                if (client.isReadOnly() && !writesOnlyRows) {
+                    throw new PgException(
+                            SqlState.READ_ONLY_SQL_TRANSACTION,
+                            "cannot execute %s in a read-only transaction".formatted(tag));
+                }
+                return work.apply(step);
+            }
+        }
+        return views.changing(tag, () -> work.apply(runner.atOnePosition(sql, false, start)));
     }
 
     private Result create(Step step, TableCommand.Create create, PreparedQuery query, Values values) {
         Name name = step.names.newTable(create.name(), create.tag());
-        if (create.ifNotExists() && step.namespace.own().has(name.schema(), name.name())) {
+        if (create.ifNotExists() && step.standpoint.namespace().own().has(name.schema(), name.name())) {
             client.notice(SqlState.DUPLICATE_TABLE, "relation \"%s\" already exists, skipping".formatted(name.name()));
             return Result.Done.of(create.tag());
         }
@@ -160,7 +231,7 @@ final class TableStatements {
         step.draft().createTable(blank, List.of());
         Filled made =
                 fill(step, blank, create.columns(), create.notNull(), query, create.withData() ? values : null, 0);
-        views.change(step.writer, draft -> draft.createTable(made.table, made.files));
+        step.change(draft -> draft.createTable(made.table, made.files));
         return create.withData()
                 ? new Result.Done("SELECT", StoredFile.rowsOf(made.files))
                 : Result.Done.of(create.tag());
@@ -231,7 +302,7 @@ final class TableStatements {
                 runner.prepare(sql, Translator.rowsWrittenBy(query), List.of()),
                 refresh.withData() ? new EncodedValues() : null,
                 StoredFile.bytesOf(step.state.filesOf(old)));
-        views.change(step.writer, draft -> draft.refresh(old, fresh.table, fresh.files));
+        step.change(draft -> draft.refresh(old, fresh.table, fresh.files));
         return Result.Done.of(refresh.tag());
     }
 
@@ -241,7 +312,7 @@ final class TableStatements {
             List<StoredFile> added =
                     write(step, table, 0, rows, writer -> writer.add(rows.rows().inBatches()));
             Origins origins = rows.origin().plan().origins();
-            views.change(step.writer, draft -> draft.rewrite(table, List.of(), added, origins));
+            step.change(draft -> draft.rewrite(table, List.of(), added, origins));
             return Result.Done.inserted(StoredFile.rowsOf(added));
         });
     }
@@ -256,7 +327,7 @@ final class TableStatements {
                     write(step, table, Long.MAX_VALUE, rows, writer -> removed.addAll(deleted.rewrite(all, writer)));
             // Which rows are left tells of those that the condition has read.
             Origins origins = rows.origin().plan().origins();
-            views.change(step.writer, draft -> draft.rewrite(table, removed, added, origins));
+            step.change(draft -> draft.rewrite(table, removed, added, origins));
             return Result.Done.deleted(deleted.count());
         });
     }
@@ -265,8 +336,8 @@ final class TableStatements {
         truncate.targets().stream()
                 .map(name -> step.target(name, Sort.TABLE, truncate.tag()))
                 .distinct()
-                .forEach(table -> views.change(
-                        step.writer, step.names.unchanged(table.name()).andThen(draft -> draft.truncate(table))));
+                .forEach(table ->
+                        step.change(step.names.unchanged(table.name()).andThen(draft -> draft.truncate(table))));
         return Result.Done.of(truncate.tag());
     }
 
@@ -276,10 +347,10 @@ final class TableStatements {
         TableWriter writer = writer(step, table, 0, reads::checkWanted);
         copying = writer;
         var rows = new CopiedRows(table, copy.columns(), writer);
-        return new Result.CopyIn(rows.fields(), copy.options(), rows, () -> {
+        return new Result.CopyIn(table.name().name(), rows.fields(), copy.options(), rows, () -> {
             rows.flush();
             List<StoredFile> added = writer.finish();
-            views.change(step.writer, draft -> draft.rewrite(table, List.of(), added, Origins.NONE));
+            step.change(draft -> draft.rewrite(table, List.of(), added, Origins.NONE));
         });
     }
 
@@ -315,6 +386,10 @@ final class TableStatements {
     }
 
     private TableWriter writer(Step step, StoredTable table, long freedBytes, Runnable check) {
+        if (table.isTemporary()) {
+            return new TableWriter(
+                    shared.tables(), table, freedBytes > 0 ? _ -> {} : views.temporaries()::requireRoom, check);
+        }
         String schema = table.name().schema();
         long others = step.state.bytesIn(schema) - freedBytes;
         return new TableWriter(

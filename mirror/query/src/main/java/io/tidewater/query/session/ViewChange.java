@@ -30,7 +30,7 @@ import java.util.UUID;
 import java.util.function.Consumer;
 
 /** Turns a statement about schemas or relations into a change of a {@link Draft}, by resolving its names against the source's. */
-final class ViewChange {
+public final class ViewChange {
     private static final String INVOKER = "security_invoker";
     private static final String BARRIER = "security_barrier";
 
@@ -113,6 +113,35 @@ final class ViewChange {
         return draft -> draft.createSchema(create.name(), user, create.ifNotExists());
     }
 
+    public static PgException mixing(String tag) {
+        return new PgException(
+                SqlState.READ_ONLY_SQL_TRANSACTION,
+                "cannot execute %s on lasting and temporary objects together".formatted(tag));
+    }
+
+    /** The temporary tables that these names mean, if any does. */
+    List<StoredTable> temporaryTables(List<Name> names, String tag) {
+        List<StoredTable> found = names.stream()
+                .map(this::resolved)
+                .flatMap(name -> namespace.own().table(name).stream())
+                .filter(StoredTable::isTemporary)
+                .toList();
+        if (!found.isEmpty()
+                && names.stream()
+                        .map(this::resolved)
+                        .anyMatch(name ->
+                                !name.schema().isEmpty() && !name.schema().equals(StoredTable.TEMPORARY))) {
+            throw mixing(tag);
+        }
+        return found;
+    }
+
+    private Name resolved(Name name) {
+        return name.schema().isEmpty()
+                ? new Name(namespace.schemaOf(name.name(), path).orElse(""), name.name())
+                : name;
+    }
+
     void requireDatabase(String database) {
         if (!database.equals(client.database())) {
             throw new PgException(
@@ -159,6 +188,10 @@ final class ViewChange {
         Translation translation = Translator.translate(request);
         if (!translation.parameterTypes().isEmpty()) {
             throw new PgException(SqlState.UNDEFINED_PARAMETER, "the query of a view cannot have parameters");
+        }
+        if (Iterables.any(
+                Translator.mentions(request), input -> input.meant().schema().equals(StoredTable.TEMPORARY))) {
+            throw mixing(create.tag());
         }
         return new StoredView.Query(
                 create.query().strip(),
@@ -208,11 +241,11 @@ final class ViewChange {
     }
 
     Optional<Name> existing(Name name, String what, boolean ifExists, String tag) {
-        String schema =
-                name.schema().isEmpty() ? namespace.schemaOf(name.name(), path).orElse("") : name.schema();
+        String schema = resolved(name).schema();
         if (namespace.own().has(schema, name.name())) {
             return Optional.of(new Name(schema, name.name()));
-        } else if (namespace.isAtSource(schema, name.name()) || RelationNamespace.isReservedSchema(schema)) {
+        } else if (namespace.isAtSource(schema, name.name())
+                || (RelationNamespace.isReservedSchema(schema) && !schema.equals(StoredTable.TEMPORARY))) {
             throw PgException.readOnly(tag);
         } else if (!ifExists) {
             throw Draft.noSuch(what, name);
@@ -223,6 +256,9 @@ final class ViewChange {
 
     /** Only the mirror's own schemas hold tables. */
     Name newTable(Name written, String tag) {
+        if (written.schema().equals(StoredTable.TEMPORARY)) {
+            return written;
+        }
         requireNoSourceSchema(schemaFor(written), tag);
         return newName(schemaFor(written), written.name());
     }

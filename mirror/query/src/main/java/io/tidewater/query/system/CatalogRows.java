@@ -664,6 +664,10 @@ public final class CatalogRows {
                         key.columns().stream().map(CatalogColumn.of(table)::get).toList()));
     }
 
+    public static long oidOf(StoredTable table) {
+        return Part.TABLE.oid(table.id());
+    }
+
     private static long temporaryOid(long inCompanion) {
         return FIRST_TEMPORARY_OID + inCompanion % TEMPORARY_OIDS;
     }

@@ -110,6 +110,7 @@ public final class OwnViews {
         Grants grants = rights.grants();
         String schema = table.name().schema();
         if (grants.owner()
+                || table.isTemporary()
                 || (!table.byOwner() && objects.isGiven(schema, grants))
                 || grants.unrestricted().contains(table.id())) {
             return Optional.empty();
@@ -137,7 +138,7 @@ public final class OwnViews {
 
     List<StoredTable> tables(Rights rights) {
         return objects.tables().stream()
-                .filter(table -> denial(table, rights).isEmpty())
+                .filter(table -> !table.isTemporary() && denial(table, rights).isEmpty())
                 .toList();
     }
 
@@ -208,7 +209,9 @@ public final class OwnViews {
     /** Throws if a name that is looked for in these schemas could mean both a relation of the mirror's own and a relation of the source. */
     void requireOneMeaning(String name, List<String> schemas) {
         for (String own : schemas) {
-            if (has(own, name) && schemas.stream().anyMatch(schema -> namespace.isAtSource(schema, name))) {
+            if (has(own, name)
+                    && !own.equals(SearchPath.TEMPORARY)
+                    && schemas.stream().anyMatch(schema -> namespace.isAtSource(schema, name))) {
                 throw new PgException(
                                 SqlState.AMBIGUOUS_ALIAS,
                                 "\"%s\" is ambiguous: it names both a relation of the source and the mirror's own %s.%1$s"

@@ -51,6 +51,7 @@ import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -511,7 +512,7 @@ public final class RelationNamespace {
         return server;
     }
 
-    Collations collations() {
+    public Collations collations() {
         return collations;
     }
 
@@ -523,6 +524,15 @@ public final class RelationNamespace {
     /** The same for a session that may have temporary tables. */
     public CatalogRows catalogRows(Rights rights, SearchPath path, boolean dumps, List<TemporaryRelation> temporaries) {
         return catalogRows.getUnchecked(new Viewer(rights, path, dumps, temporaries));
+    }
+
+    /** Whether the body of one of the source's functions may name a relation so. */
+    public boolean functionsMention(String name) {
+        var word = Pattern.compile("(?<!\\w)" + Pattern.quote(name) + "(?!\\w)", Pattern.CASE_INSENSITIVE);
+        return functions().stream()
+                .flatMap(function -> function.body().filter(SourceFunction.Body::quoted).stream())
+                .flatMap(body -> body.definition().query().stream())
+                .anyMatch(word.asPredicate());
     }
 
     List<SourceFunction> functions() {
@@ -604,6 +614,7 @@ public final class RelationNamespace {
         return types.get().contains(name)
                 || SourceDomain.exists(database, name.schema(), name.name())
                 || isMirrored(name)
+                || (name.schema().equals(SearchPath.TEMPORARY) && own.has(name.schema(), name.name()))
                 || sourceNames.hasRelation(name.schema(), name.name());
     }
 

@@ -3,6 +3,7 @@ package io.tidewater.query.system;
 import io.tidewater.pgsql.lexer.NameRules;
 import io.tidewater.pgsql.settings.Convention;
 import io.tidewater.pgsql.settings.SettingValues;
+import io.tidewater.query.view.StoredTable;
 import io.tidewater.table.schema.SourceRole;
 import io.tidewater.table.schema.SourceRoutine;
 import java.util.List;
@@ -15,7 +16,7 @@ import java.util.stream.Stream;
  * The schemas in which a bare name is looked for.
  *
  * @param named as the setting has them
- * @param temporaries the relations in {@link #TEMPORARY}. A path that has any serves only to learn whether a statement finds one.
+ * @param temporaries the companion's relations in {@link #TEMPORARY}. A path that has any serves only to learn whether a statement finds one.
  */
 public record SearchPath(List<String> named, SourceRole role, Set<String> temporaries) {
     /** A name has turned out to mean a temporary relation, or the type of its rows. */
@@ -27,7 +28,7 @@ public record SearchPath(List<String> named, SourceRole role, Set<String> tempor
         }
     }
 
-    public static final String TEMPORARY = "pg_temp";
+    public static final String TEMPORARY = StoredTable.TEMPORARY;
     public static final SearchPath EMPTY = new SearchPath(List.of(), new SourceRole("", Set.of()));
     static final String USER = "$user";
 
@@ -42,16 +43,17 @@ public record SearchPath(List<String> named, SourceRole role, Set<String> tempor
     /**
      * The first schema that has a relation or type of this name. The temporary one comes first, unless the path gives it another place.
      *
-     * @throws TemporaryFound if it is that one
+     * @throws TemporaryFound if it is one of the companion's
      */
     Optional<String> firstWith(String name, Predicate<String> hasIt) {
         List<String> searched = Stream.concat(withImplicit().stream(), closed()).toList();
         Optional<String> first = searched.stream().filter(hasIt).findFirst();
-        if (temporaries.contains(name)
-                && searched.indexOf(TEMPORARY) < first.map(searched::indexOf).orElse(searched.size())) {
+        if (searched.indexOf(TEMPORARY) >= first.map(searched::indexOf).orElse(searched.size())) {
+            return first;
+        } else if (temporaries.contains(name)) {
             throw new TemporaryFound();
         }
-        return first;
+        return hasIt.test(TEMPORARY) ? Optional.of(TEMPORARY) : first;
     }
 
     public static SearchPath parse(String setting, SourceRole role, NameRules names) {

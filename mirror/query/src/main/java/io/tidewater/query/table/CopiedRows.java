@@ -91,19 +91,12 @@ public final class CopiedRows implements Consumer<Values> {
     }
 
     private void read(Values row, int place) {
-        try {
-            row.read(place, fields.get(place).type(), value);
-            SqlType labelled = enums.isEmpty() ? null : enums.get(place);
-            if (labelled != null && !value.isNull() && !labelled.labels().contains(value.asString())) {
-                throw new PgException(
-                        SqlState.INVALID_TEXT_REPRESENTATION,
-                        "invalid input value for enum %s: \"%s\"".formatted(labelled, value.asString()));
-            }
-        } catch (PgException e) {
-            throw e.withDetail("%sIn column \"%s\"."
-                    .formatted(
-                            e.detail() == null ? "" : e.detail() + " ",
-                            fields.get(place).name()));
+        row.read(place, fields.get(place).type(), value);
+        SqlType labelled = enums.isEmpty() ? null : enums.get(place);
+        if (labelled != null && !value.isNull() && !labelled.labels().contains(value.asString())) {
+            throw new PgException(
+                    SqlState.INVALID_TEXT_REPRESENTATION,
+                    "invalid input value for enum %s: \"%s\"".formatted(labelled, value.asString()));
         }
     }
 

@@ -4,6 +4,7 @@ import io.tidewater.dialect.Relation.Name;
 import io.tidewater.dialect.Translator;
 import io.tidewater.pgsql.PgException;
 import io.tidewater.pgsql.copy.CopyOptions;
+import io.tidewater.query.view.StoredTable;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -14,6 +15,14 @@ public sealed interface TableCommand {
 
     /** The relations that it changes, and that must exist. */
     List<Name> targets();
+
+    default boolean createsTemporary() {
+        return switch (this) {
+            case Create create -> create.name.schema().equals(StoredTable.TEMPORARY);
+            case Refused refused -> refused.creates && refused.name.schema().equals(StoredTable.TEMPORARY);
+            default -> false;
+        };
+    }
 
     /** What it writes, for the translator. */
     default Optional<String> rows() {
@@ -77,6 +86,9 @@ public sealed interface TableCommand {
     record Refresh(String tag, Name name, boolean withData) implements OfOne {}
 
     record Truncate(String tag, List<Name> targets) implements TableCommand {}
+
+    /** It has nothing to do, since each file has its statistics. */
+    record Analyze(String tag, List<Name> targets) implements TableCommand {}
 
     /** One that fails with this error, unless it would change the source's objects and so gets 25006. */
     record Refused(String tag, Name name, boolean creates, PgException error) implements TableCommand {

@@ -12,6 +12,7 @@ import io.tidewater.pgsql.lexer.Token;
 import io.tidewater.pgsql.lexer.TokenCursor;
 import io.tidewater.pgsql.lexer.TypeName;
 import io.tidewater.query.view.NameReader;
+import io.tidewater.query.view.StoredTable;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -46,9 +47,14 @@ public final class TableCommandParser {
 
     private @Nullable TableCommand command() {
         if (tokens.acceptKeywords("create", "table") || tokens.acceptKeywords("create", "unlogged", "table")) {
-            return create("CREATE TABLE", false);
+            return create("CREATE TABLE", false, false);
+        } else if (tokens.acceptKeywords("create", "temp", "table")
+                || tokens.acceptKeywords("create", "temporary", "table")) {
+            return create("CREATE TABLE", false, true);
+        } else if (tokens.acceptKeyword("analyze")) {
+            return analyze();
         } else if (tokens.acceptKeywords("create", "materialized", "view")) {
-            return create("CREATE MATERIALIZED VIEW", true);
+            return create("CREATE MATERIALIZED VIEW", true, false);
         } else if (tokens.acceptKeywords("refresh", "materialized", "view")) {
             tokens.acceptKeyword("concurrently");
             return of(
@@ -106,10 +112,11 @@ public final class TableCommandParser {
         return command;
     }
 
-    private @Nullable TableCommand create(String tag, boolean materialized) {
+    private @Nullable TableCommand create(String tag, boolean materialized, boolean temporary) {
         boolean ifNotExists = tokens.acceptKeywords("if", "not", "exists");
-        Name name = names.next();
-        if (name.schema().equals("pg_temp")) {
+        Name written = names.next();
+        Name name = temporary && written.schema().isEmpty() ? new Name(StoredTable.TEMPORARY, written.name()) : written;
+        if (name.schema().equals(StoredTable.TEMPORARY) ? materialized : temporary) {
             return null;
         }
         return orRefused(tag, name, true, () -> {
@@ -228,6 +235,11 @@ public final class TableCommandParser {
             }
         }
         return new TableCommand.Insert(tag, name, columns, statement.toString());
+    }
+
+    private @Nullable TableCommand analyze() {
+        List<Name> tables = tokens.peekName() ? tokens.commaSeparated(names::next) : List.of();
+        return tokens.atEnd() && !tables.isEmpty() ? new TableCommand.Analyze("ANALYZE", tables) : null;
     }
 
     private TableCommand truncate() {

@@ -5,6 +5,7 @@ import com.github.benmanes.caffeine.cache.LoadingCache;
 import com.google.common.collect.Iterators;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Sets;
+import com.google.common.math.LongMath;
 import io.tidewater.base.Environment;
 import io.tidewater.base.NodeContext;
 import io.tidewater.base.Settings;
@@ -37,6 +38,8 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.slf4j.Logger;
@@ -57,6 +60,9 @@ public final class TableFiles {
     private final OwnObjectLog log;
     private final Environment environment;
     private final long quota;
+    private final long sessionQuota;
+    private final long nodeQuota;
+    private final AtomicLong temporaryBytes = new AtomicLong();
 
     /** Results are kept by the identity of these. */
     private final LoadingCache<Contents, TableParts> parts = Caffeine.newBuilder()
@@ -71,6 +77,8 @@ public final class TableFiles {
         this.log = log;
         environment = context.environment();
         quota = context.get(Settings.TABLES_SCHEMA_QUOTA);
+        sessionQuota = context.get(Settings.COMPANION_TEMP_SIZE);
+        nodeQuota = LongMath.saturatedMultiply(sessionQuota, context.get(Settings.COMPANION_TEMP_SESSIONS));
     }
 
     Environment environment() {
@@ -98,7 +106,7 @@ public final class TableFiles {
         return environment.newId().getLeastSignificantBits() << (StoredFile.ROW_BITS + 2) >>> (StoredFile.ROW_BITS + 2);
     }
 
-    CompletableFuture<StoredFile> store(Supplier<EncodedFile> encoding, long number) {
+    CompletableFuture<StoredFile> store(StoredTable table, Supplier<EncodedFile> encoding, long number) {
         return CompletableFuture.supplyAsync(encoding, ENCODING)
                 .thenApplyAsync(
                         file -> {
@@ -106,7 +114,9 @@ public final class TableFiles {
                             long millis = Math.max(
                                     environment.now().toEpochMilli(),
                                     log.state().sealedBefore());
-                            String key = StoredFile.newKey(millis, environment.newId());
+                            String key = table.isTemporary()
+                                    ? LocalFiles.PREFIX + environment.newId()
+                                    : StoredFile.newKey(millis, environment.newId());
                             Retries.createOwn(environment, store, key, file.bytes());
                             return StoredFile.of(file.storedAs(key), number);
                         },
@@ -130,7 +140,7 @@ public final class TableFiles {
         }
     }
 
-    /** For a file that nothing has ever named. */
+    /** For a file that no record has ever named. */
     void discard(StoredFile file) {
         environment.io().execute(() -> {
             try {
@@ -174,7 +184,8 @@ public final class TableFiles {
             return unlessSealed(before, after);
         });
         try {
-            grown.forEach(this::mergeSmallFiles);
+            grown.forEach(table -> mergeSmallFiles(
+                    table, log::state, merge -> log.commit(before -> unlessSealed(before, merge.apply(before)))));
         } catch (PgException | StoreException e) {
             LOG.debug("Small files are left to the next write", e);
         }
@@ -190,24 +201,45 @@ public final class TableFiles {
     }
 
     /** In the writer's own time, since a merge that went on behind it could make its next {@code DELETE} fail. */
-    private void mergeSmallFiles(StoredTable table) {
+    public void mergeSmallFiles(StoredTable table, Supplier<OwnState> state, Consumer<UnaryOperator<OwnState>> change) {
         while (true) {
-            List<StoredFile> inputs = SmallFiles.toMerge(log.state().filesOf(table));
+            List<StoredFile> inputs = SmallFiles.toMerge(state.get().filesOf(table));
             if (inputs.isEmpty()) {
                 return;
             }
             try (var writer = new TableWriter(this, table, _ -> {}, () -> {})) {
                 inputs.forEach(file -> writer.addRest(file, new BitSet()));
                 List<StoredFile> merged = writer.finish();
-                log.commit(before -> {
+                change.accept(before -> {
                     var draft = new Draft(before.objects(), before, Grants.OWNER);
                     draft.rewrite(table, inputs, merged, Origins.NONE);
-                    return unlessSealed(before, draft.result());
+                    return draft.result();
                 });
                 if (merged.size() >= inputs.size()) {
                     return;
                 }
             }
+        }
+    }
+
+    /** Counts a file towards the node's limit, until it is discarded. */
+    public void noteTemporary(StoredFile file) {
+        temporaryBytes.addAndGet(file.bytes());
+    }
+
+    public void discardTemporary(StoredFile file) {
+        temporaryBytes.addAndGet(-file.bytes());
+        discard(file);
+    }
+
+    /** Throws if a session whose temporary files take so much may not add more. */
+    public void requireTemporaryRoom(long ownBytes, long moreBytes) {
+        if (ownBytes + moreBytes > sessionQuota || temporaryBytes.get() + moreBytes > nodeQuota) {
+            throw new PgException(
+                            SqlState.DISK_FULL,
+                            "a session's temporary tables may take %d MB, and all on this node %d MB"
+                                    .formatted(sessionQuota >> 20, nodeQuota >> 20))
+                    .withHint("Drop or truncate some, or raise the setting companion.temp_size.");
         }
     }
 }

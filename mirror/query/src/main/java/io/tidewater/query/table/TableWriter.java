@@ -133,7 +133,7 @@ public final class TableWriter implements AutoCloseable {
         List<Supplier<List<ColumnVector>>> whole = blocks;
         long held = COPIES * blockBytes;
         long number = files.newNumber();
-        underWay.add(files.store(() -> encode(whole, number), number)
+        underWay.add(files.store(table, () -> encode(whole, number), number)
                 .whenComplete((_, _) -> MemoryAccount.STATEMENTS.giveBack(held)));
         blocks = new ArrayList<>();
         blockBytes = 0;

@@ -30,6 +30,9 @@ public record StoredTable(
         boolean populated,
         Map<Integer, String> comments)
         implements OwnRelation {
+    /** The schema of a session's temporary tables, which are in no record. */
+    public static final String TEMPORARY = "pg_temp";
+
     /** No client can send a zero byte. */
     private static final String QUERY_SUFFIX = "\0";
 
@@ -40,6 +43,10 @@ public record StoredTable(
     /** One that has yet to get its id and its maker. */
     public static StoredTable of(Name name, int storage, List<StoredColumn> columns) {
         return new StoredTable(0, name, false, storage, columns, Origins.NONE, Optional.empty(), true, Map.of());
+    }
+
+    public boolean isTemporary() {
+        return name.schema().equals(TEMPORARY);
     }
 
     public TableSchema schema() {

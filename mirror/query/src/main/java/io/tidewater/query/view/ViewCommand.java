@@ -10,6 +10,18 @@ import java.util.Optional;
 public sealed interface ViewCommand {
     String tag();
 
+    /** The relations that it changes. */
+    default List<Name> targets() {
+        return switch (this) {
+            case InDatabase inner -> inner.command.targets();
+            case Rename rename -> List.of(rename.name);
+            case RenameColumn rename -> List.of(rename.name);
+            case Drop drop -> drop.names;
+            case Comment comment -> List.of(comment.name);
+            case CreateView _, CreateSchema _, RenameSchema _, DropSchemas _, CommentOnSchema _ -> List.of();
+        };
+    }
+
     record CreateSchema(String tag, String name, Optional<String> user, boolean ifNotExists) implements ViewCommand {}
 
     record RenameSchema(String tag, String name, String newName) implements ViewCommand {}

@@ -203,8 +203,8 @@ class CompanionTest {
                 Closeable _ = discarding(first);
                 Closeable _ = discarding(third)) {
             try (Connection second = server.connect()) {
-                rows(first, "CREATE TEMP TABLE t AS SELECT 1 AS n");
-                rows(second, "CREATE TEMP TABLE t AS SELECT 2 AS n");
+                rows(first, "CREATE TEMP TABLE t AS SELECT 1 AS n; CREATE INDEX ON t (n)");
+                rows(second, "CREATE TEMP TABLE t AS SELECT 2 AS n; CREATE INDEX ON t (n)");
                 assertThat(rows(first, "TABLE t")).containsExactly("1");
                 assertThat(failure(third, "CREATE TEMP TABLE t ()")).isEqualTo("53300");
                 assertThat(rows(third, RARE)).containsExactly("7");
@@ -290,8 +290,8 @@ class CompanionTest {
     void aSessionIsToldOfLostTemporaryTablesBeforeTheirNamesMeanOthers() throws Exception {
         try (Connection reader = server.connect();
                 Connection writer = server.connect()) {
-            rows(reader, "CREATE TEMP TABLE numbers (n int)");
-            rows(writer, "BEGIN; CREATE TEMP TABLE t (n int)");
+            rows(reader, "CREATE TEMP TABLE numbers (n int UNIQUE)");
+            rows(writer, "BEGIN; CREATE TEMP TABLE t (n int UNIQUE)");
             signalCompanion("KILL");
             assertThat(failure(writer, "COMMIT")).isEqualTo("58030");
             assertThat(failure(reader, "SELECT count(*) FROM numbers")).isEqualTo("58030");

@@ -1,5 +1,6 @@
 package io.tidewater.query.server;
 
+import com.google.common.collect.Lists;
 import io.tidewater.base.Environment;
 import io.tidewater.base.NodeReport;
 import io.tidewater.base.Position;
@@ -8,6 +9,7 @@ import io.tidewater.follow.Mirror;
 import io.tidewater.follow.Model;
 import io.tidewater.follow.Read;
 import io.tidewater.follow.ReadOptions;
+import io.tidewater.objects.ObjectStore;
 import io.tidewater.scan.Batch;
 import io.tidewater.scan.Cancellation;
 import io.tidewater.scan.ReadException;
@@ -17,8 +19,12 @@ import io.tidewater.scan.ScanRequest;
 import io.tidewater.scan.snapshot.AsOf;
 import io.tidewater.scan.snapshot.Snapshot;
 import io.tidewater.scan.split.Split;
+import io.tidewater.scan.split.TableParts;
+import io.tidewater.table.parquet.ByteSource;
+import io.tidewater.table.parquet.ParquetReader;
 import io.tidewater.table.schema.Attributes;
 import io.tidewater.table.schema.TableSchema;
+import io.tidewater.table.vector.ColumnVector;
 import io.tidewater.table.vector.RowBlock;
 import java.time.Duration;
 import java.time.Instant;
@@ -30,6 +36,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** A mirror whose tables, position and head checks a test sets. Its scans ignore filters. */
 public final class ScriptedMirror implements Mirror {
@@ -49,9 +56,11 @@ public final class ScriptedMirror implements Mirror {
 
     private volatile State state = new State(0, List.of(), Map.of(), Attributes.NONE);
     private final Environment clock;
+    private final ObjectStore store;
     private volatile long committedNanos;
 
-    ScriptedMirror(Environment clock) {
+    ScriptedMirror(Environment clock, ObjectStore store) {
+        this.store = store;
         this.clock = clock;
         committedNanos = clock.nanoTime();
     }
@@ -162,6 +171,32 @@ public final class ScriptedMirror implements Mirror {
         @Override
         public TableSummary summary(int tableId) {
             return new TableSummary(1, contents.get(tableId).rows().size(), 0, 0, Position.ZERO);
+        }
+
+        @Override
+        public Snapshot beside(List<TableParts> others) {
+            Map<Integer, Contents> all = new HashMap<>(contents);
+            for (TableParts other : others) {
+                TableSchema table = other.table().schema();
+                var none =
+                        new RowBlock(Lists.transform(table.columns(), it -> ColumnVector.repeat(it.type(), null, 0)));
+                Stream<RowBlock> files = other.all().stream()
+                        .map(part -> ParquetReader.open(
+                                        part.file(), ByteSource.of(Environment.SYSTEM, store, part.file()))
+                                .readAll(table.columns()));
+                all.put(
+                        table.id(),
+                        new Contents(
+                                table,
+                                RowBlock.concat(
+                                        Stream.concat(Stream.of(none), files).toList())));
+            }
+            return new State(position, tables, all, database);
+        }
+
+        @Override
+        public Object contents(int tableId) {
+            return tableId < 0 ? new Object() : position;
         }
 
         @Override

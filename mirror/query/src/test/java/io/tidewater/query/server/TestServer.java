@@ -52,7 +52,7 @@ public final class TestServer implements AutoCloseable {
     /** Stands still unless a test sleeps on it. */
     final SeededEnvironment accessClock = new SeededEnvironment(1);
 
-    public final ScriptedMirror mirror = new ScriptedMirror(accessClock);
+    public final ScriptedMirror mirror = new ScriptedMirror(accessClock, store);
     final AtomicReference<Duration> silenceAtWriters = new AtomicReference<>(Duration.ZERO);
     final Users users = new Users(
             PASSWORD, access, mirror, silenceAtWriters::get, accessClock, Duration.ofMinutes(1), Duration.ofMinutes(1));

@@ -114,6 +114,17 @@ public record Rights(Grants grants, SourceAccess access, Optional<RoleRights> ro
         return grants.asSource() && access.exists() && role.isEmpty();
     }
 
+    /** Whether the user may use what a role of this name owns. */
+    public boolean hasPrivilegesOf(String owner) {
+        return grants.owner()
+                || role.filter(acting -> acting.role().superuser()
+                                || access.role(owner)
+                                        .filter(other -> acting.hasPrivilegesOf(
+                                                other.role().oid()))
+                                        .isPresent())
+                        .isPresent();
+    }
+
     public boolean allows(Target target, Use use) {
         return denial(target, use).isEmpty();
     }

@@ -33,7 +33,12 @@ final class CopyInPlan implements StatementPlan {
     @Override
     public Result run(Execution run) {
         TableWriter writer = new TableWriter(table, run);
-        return new Result.CopyIn(copied, options, fields -> writer.insert(rowOf(fields, run)), writer::finishInserts);
+        return new Result.CopyIn(
+                table.table().name(),
+                copied,
+                options,
+                fields -> writer.insert(rowOf(fields, run)),
+                writer::finishInserts);
     }
 
     private @Nullable Value[] rowOf(Values fields, Execution run) {

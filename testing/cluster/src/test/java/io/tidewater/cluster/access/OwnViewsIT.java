@@ -114,6 +114,43 @@ class OwnViewsIT {
     }
 
     @Test
+    void aTablesRowsReachOnlyThoseWhoMayReadWhatTheyCameFrom() throws SQLException {
+        update(owner, """
+                CREATE SCHEMA kept; CREATE TABLE kept.pay AS TABLE pay; CREATE TABLE kept.notes AS TABLE m.noted;
+                CREATE TABLE kept.feed AS SELECT id FROM "pay$changes"; CREATE VIEW kept.around AS TABLE kept.notes;
+                CREATE TEMP TABLE step AS TABLE kept.notes; CREATE TABLE kept.later (id int); INSERT INTO kept.later TABLE step;
+                DROP TABLE step""");
+        try (Connection eve = cluster.newUser("eve", "--all");
+                Connection fay = cluster.newUser("fay", "pay")) {
+            assertThat(rows(eve, "SELECT sum(amount) FROM kept.pay")).containsExactly("30");
+            assertDenied(
+                    eve,
+                    "TABLE kept.notes",
+                    "TABLE kept.feed",
+                    "TABLE kept.around",
+                    "TABLE kept.later",
+                    "TRUNCATE kept.pay");
+            assertThat(rows(eve, "SELECT tablename FROM pg_tables WHERE schemaname = 'kept'"))
+                    .containsExactly("pay");
+
+            update(owner, "CREATE SCHEMA AUTHORIZATION fay");
+            update(fay, "CREATE MATERIALIZED VIEW mine AS TABLE pay; REFRESH MATERIALIZED VIEW mine");
+            assertDenied(
+                    fay,
+                    "CREATE TABLE p AS TABLE kept.pay",
+                    "INSERT INTO kept.pay (absent) VALUES (1)",
+                    "CREATE TABLE kept.t (n int)");
+            assertDenied(owner, "REFRESH MATERIALIZED VIEW fay.mine");
+            assertDenied(eve, "TABLE fay.mine");
+
+            cluster.run("user grant eve", "fay.mine", "kept.later").succeeded();
+            cluster.run("user grant eve", "kept.notes", "--unrestricted").succeeded();
+            assertThat(rows(eve, "SELECT count(*) FROM fay.mine, kept.notes")).containsExactly("4");
+            assertDenied(eve, "TABLE kept.later");
+        }
+    }
+
+    @Test
     void aViewNeverStandsInForTheSourcesTableInTheCompanion() throws SQLException {
         update(source, """
                 CREATE FUNCTION top_pay() RETURNS int LANGUAGE sql STABLE AS 'SELECT max(amount) FROM pay';
@@ -125,7 +162,9 @@ class OwnViewsIT {
                     reader,
                     "CREATE SCHEMA early; CREATE VIEW early.pay AS SELECT 0 AS amount; CREATE VIEW early.extra AS SELECT 1 AS id");
             update(reader, "SET search_path = early, public");
-            assertThatThrownBy(() -> rows(reader, "SELECT top_pay()")).hasMessageContaining("ambiguous");
+            assertThat(rows(reader, "SELECT top_pay()")).containsExactly("20");
+            assertThatThrownBy(() -> rows(reader, "SELECT top_pay() FROM early.pay"))
+                    .hasMessageContaining("ambiguous");
             assertThatThrownBy(() -> update(reader, "CREATE TEMP TABLE kept AS TABLE pay"))
                     .hasMessageContaining("ambiguous");
             assertThatThrownBy(() -> rows(reader, "SELECT first_extra()"))

@@ -111,7 +111,7 @@ class CompanionBesideAnotherServerIT {
     @ValueSource(strings = {"\uD8C0\uDC00", "\\xF1\\x80\\x80\\x80"})
     void copyBringsNoCharacterOnWhichTheTwoWereNotCompared(String stranger) throws IOException, SQLException {
         try (Connection live = cluster.mirror("live")) {
-            update(live, "CREATE TEMP TABLE words (word text)");
+            update(live, "CREATE TEMP TABLE words (word text CHECK (true))");
             CopyManager copy = live.unwrap(PGConnection.class).getCopyAPI();
             copy.copyIn("COPY words FROM STDIN", new StringReader("B\né\na\n"));
 
