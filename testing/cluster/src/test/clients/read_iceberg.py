@@ -46,6 +46,10 @@ read = {
     "by_defaults": lines(engine.rows("rates", "id", "since < '2021-01-01'"))
     + lines(engine.rows("rates", "id", "checked = '2021-01-01T12:00:00'")),
     "feed": lines(engine.rows("kinds$changes", "s,_op")),
+    "history_then": lines(
+        engine.rows("shipments$history", "id,status,priority", f"_from_position <= {seen} AND _to_position IS NULL")
+    ),
+    "history_deleted": lines(engine.rows("shipments__history", "id", "_ended_by = 'delete'")),
     "chunked_feed": lines(engine.rows("scans$changes", "id", "_position > 0")),
     "empty": lines(engine.rows("empty")),
     "photos": [len(photo) for (photo,) in engine.rows("photos", "jpeg")],

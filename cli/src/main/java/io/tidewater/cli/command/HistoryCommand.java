@@ -133,7 +133,7 @@ public final class HistoryCommand {
                     .toList();
             await(folder, histories -> histories.erase(table, columns, values));
             System.out.println(
-                    "The history no longer has them. They leave recent positions within tables.retention, the feed within changes.retention, and the bucket within tables.purge_within.");
+                    "They are erased, and query nodes follow within a minute. They leave recent positions within tables.retention, the feed within changes.retention, and the bucket within tables.purge_within.");
         }
     }
 

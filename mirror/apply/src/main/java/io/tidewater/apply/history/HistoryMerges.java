@@ -24,7 +24,7 @@ final class HistoryMerges {
     /** @param span the most time between the first and the last end in a merged file */
     HistoryMerges(Limits limits, Duration span) {
         this.limits = limits;
-        spanMicros = TimeUnit.MICROSECONDS.convert(span);
+        spanMicros = Math.max(1, TimeUnit.MICROSECONDS.convert(span));
     }
 
     /** The first job that is due. A file with a column that has gone is due at once. */

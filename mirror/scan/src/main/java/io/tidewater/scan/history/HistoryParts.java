@@ -40,6 +40,8 @@ public final class HistoryParts {
 
     private final DeleteVectors vectors;
     private final Cache<Integer, Listed> lists;
+    private final Cache<Object, TimeSearch> times =
+            Caffeine.newBuilder().executor(Runnable::run).maximumSize(256).build();
 
     public HistoryParts(Environment environment, DeleteVectors vectors) {
         this.vectors = vectors;
@@ -48,6 +50,11 @@ public final class HistoryParts {
                 .ticker(environment::nanoTime)
                 .expireAfterAccess(Duration.ofMinutes(10))
                 .build();
+    }
+
+    /** The times that have been looked up. For the same tables, their positions never change. */
+    Cache<Object, TimeSearch> times() {
+        return times;
     }
 
     /** Those that reads have wanted lately, which the caches are to keep. */

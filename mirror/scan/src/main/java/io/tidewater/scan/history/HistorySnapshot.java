@@ -1,5 +1,6 @@
 package io.tidewater.scan.history;
 
+import com.github.benmanes.caffeine.cache.Cache;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Interner;
 import com.google.common.collect.Interners;
@@ -68,18 +69,35 @@ public final class HistorySnapshot implements Snapshot {
         if (place.excludes(horizon)) {
             throw tooOld("%s lies further back than history.retention".formatted(place));
         }
-        return Optional.of(
-                switch (place) {
-                    case AsOf.AtPosition(Position at) ->
-                        new HistorySnapshot(present, place, at.value(), at.value() + 1);
-                    case AsOf.AtTime time -> atTime(time, present, cancellation);
-                });
+        HistorySnapshot known = versions.places().getIfPresent(place);
+        if (known == null) {
+            known = switch (place) {
+                case AsOf.AtPosition(Position at) -> new HistorySnapshot(present, place, at.value(), at.value() + 1);
+                case AsOf.AtTime time -> atTime(time, present, cancellation);
+            };
+            versions.places().put(place, known);
+        }
+        return Optional.of(known);
     }
 
     private static HistorySnapshot atTime(AsOf.AtTime place, MirrorSnapshot present, Cancellation cancellation) {
         Versions versions = present.versions();
-        TimeSearch found = new Reading(versions.caches().storage(), cancellation)
-                .run(() -> new TimeSearch(versions, place.micros(), cancellation));
+        Object key = List.of(
+                place,
+                versions.ofPresentTables().stream()
+                        .filter(TableHistory::owesOnlyPresentCopy)
+                        .map(history -> history.table().id())
+                        .toList());
+        Cache<Object, TimeSearch> times = versions.caches().historyParts().times();
+        TimeSearch found = times.getIfPresent(key);
+        if (found == null) {
+            found = new Reading(versions.caches().storage(), cancellation)
+                    .run(() -> new TimeSearch(versions, place.micros(), cancellation));
+            // Otherwise later commits may still come before it.
+            if (found.next() != Long.MAX_VALUE) {
+                times.put(key, found);
+            }
+        }
         if (found.last() >= found.next()
                 || ClockFall.all(present.database()).stream().anyMatch(fall -> fall.repeats(place.micros()))) {
             throw new ReadException(

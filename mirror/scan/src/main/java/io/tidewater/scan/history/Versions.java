@@ -1,5 +1,7 @@
 package io.tidewater.scan.history;
 
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Streams;
 import io.tidewater.scan.Cancellation;
@@ -7,6 +9,7 @@ import io.tidewater.scan.ReadException;
 import io.tidewater.scan.Scan;
 import io.tidewater.scan.ScanRequest;
 import io.tidewater.scan.run.Reading;
+import io.tidewater.scan.snapshot.AsOf;
 import io.tidewater.scan.snapshot.MirrorSnapshot;
 import io.tidewater.scan.split.Part;
 import io.tidewater.scan.split.TableParts;
@@ -40,6 +43,10 @@ public final class Versions {
     private final TableCaches caches;
     private final Histories histories;
 
+    /** A statement asks for its snapshot several times, and a page of panels asks for one place. */
+    private final Cache<AsOf, HistorySnapshot> places =
+            Caffeine.newBuilder().executor(Runnable::run).maximumSize(16).build();
+
     public Versions(MirrorSnapshot snapshot, TableCaches caches) {
         this.snapshot = snapshot;
         this.caches = caches;
@@ -55,6 +62,10 @@ public final class Versions {
         return histories.tables().values().stream()
                 .filter(history -> snapshot.has(history.table().id()))
                 .toList();
+    }
+
+    Cache<AsOf, HistorySnapshot> places() {
+        return places;
     }
 
     TableCaches caches() {
@@ -86,7 +97,7 @@ public final class Versions {
                         request.kind(),
                         endingAfter(histories.horizon().position().value()))
                 : request);
-        return scan(kept, _ -> true, cancellation, table -> {
+        return scan(kept, cancellation, table -> {
             TableHistory history = of(
                     table,
                     name -> new ReadException(
@@ -102,7 +113,7 @@ public final class Versions {
         });
     }
 
-    /** The rows that some tables had at a position. A version that is still owed ends later than most, and then needs no span. */
+    /** The rows that some tables had at a position.  */
     List<Scan> scanAt(
             long position,
             List<ScanRequest> requests,
@@ -113,7 +124,6 @@ public final class Versions {
                 endingAfter(position));
         return scan(
                 Lists.transform(requests, request -> request.narrowed(ScanRequest.Kind.HISTORY, then)),
-                history -> position >= history.paidThrough(),
                 cancellation,
                 readable);
     }
@@ -124,10 +134,8 @@ public final class Versions {
     }
 
     private List<Scan> scan(
-            List<ScanRequest> requests,
-            java.util.function.Predicate<TableHistory> needsSpans,
-            Cancellation cancellation,
-            Function<TableSchema, TableHistory> readable) {
+            List<ScanRequest> requests, Cancellation cancellation, Function<TableSchema, TableHistory> readable) {
+
         Map<Integer, TableParts> parts = new HashMap<>();
         List<ScanRequest> inner = new ArrayList<>();
         List<UnaryOperator<Scan>> finishes = new ArrayList<>();
@@ -142,7 +150,7 @@ public final class Versions {
                 TableHistory history = readable.apply(snapshot.table(request.tableId()));
                 TableParts files = parts.computeIfAbsent(request.tableId(), _ -> reading.run(() -> parts(history)));
                 TableView view = caches.view(files.table());
-                if (needsSpans.test(history)) {
+                if (!SettledReads.include(request, history, snapshot.position().value())) {
                     Endings endings = reading.run(() -> endings(history, view));
                     var plan = SpannedScan.Plan.of(history, request, endings.needsKeys());
                     request = plan.inner();

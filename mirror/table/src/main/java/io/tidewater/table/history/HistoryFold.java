@@ -24,6 +24,7 @@ import io.tidewater.table.schema.Predecessor;
 import io.tidewater.table.schema.Refill;
 import io.tidewater.table.schema.Superseded;
 import io.tidewater.table.schema.TableSchema;
+import io.tidewater.table.source.SourceScope;
 import io.tidewater.table.state.Change;
 import io.tidewater.table.state.Extent;
 import io.tidewater.table.state.MirrorState;
@@ -201,10 +202,12 @@ public final class HistoryFold {
                 case SchemaChange.OfDatabase described -> {
                     Attributes earlier = database;
                     database = described.change().applyTo(earlier);
-                    lossBetween(earlier, commit, start).ifPresent(first -> {
-                        histories.values().forEach(history -> put(history.close(first)));
-                        touched.addAll(histories.keySet());
-                    });
+                    histories.forEach(
+                            (firstId, history) -> lossBetween(earlier, SourceScope.ofId(firstId), commit, start)
+                                    .ifPresent(first -> {
+                                        put(history.close(first));
+                                        touched.add(firstId);
+                                    }));
                 }
                 case SchemaChange.Succession _ -> {}
             }
@@ -238,16 +241,23 @@ public final class HistoryFold {
         return history.close(hasSuccession ? commit : start);
     }
 
-    /** The first of the commits that never reached the mirror, if this one tells of any. */
-    private Optional<Milestone> lossBetween(Attributes earlier, Milestone commit, Milestone start) {
-        if (!Superseded.of(earlier).equals(Superseded.of(database))) {
+    /** The first of a source's commits that never reached the mirror, if this one tells of any. */
+    private Optional<Milestone> lossBetween(Attributes earlier, int source, Milestone commit, Milestone start) {
+        if (isSuperseded(earlier, source) != isSuperseded(database, source)) {
             return Optional.of(new Milestone(start.position(), reached.commitTimeMicros(), commit.latest()));
         }
-        return Optional.of(earlier)
-                .filter(_ -> LostLog.liesBetween(earlier, database))
-                .map(_ -> LostLog.after(earlier, database))
-                .filter(last -> !last.equals(Commit.NONE))
-                .map(last -> new Milestone(last.position().value() + 1, last.timeMicros(), commit.latest()));
+        // A further source's lost commits have no positions of the mirror.
+        Commit last =
+                source == 0 && LostLog.liesBetween(earlier, database) ? LostLog.after(earlier, database) : Commit.NONE;
+        return last.equals(Commit.NONE)
+                ? Optional.empty()
+                : Optional.of(new Milestone(
+                        Math.min(last.position().value() + 1, commit.position()), last.timeMicros(), commit.latest()));
+    }
+
+    private static boolean isSuperseded(Attributes database, int source) {
+        return Superseded.of(database, source).isPresent()
+                || Superseded.of(database).equals(Optional.of(Superseded.BUCKET));
     }
 
     private void define(
@@ -294,7 +304,7 @@ public final class HistoryFold {
         boolean isClosed = copying.getOrDefault(table.id(), applied != null && applied.copying())
                 || Refill.isAwaitedIn(table)
                 || MaterializedViews.isUnpopulated(table)
-                || Superseded.of(database).isPresent();
+                || isSuperseded(database, SourceScope.ofId(table.id()));
         return isClosed ? history.close(commit) : history.open(commit);
     }
 

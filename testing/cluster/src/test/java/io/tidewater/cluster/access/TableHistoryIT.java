@@ -38,6 +38,7 @@ class TableHistoryIT {
             "SELECT * FROM events ORDER BY id, day",
             "SELECT * FROM notes ORDER BY 1, 2",
             "SELECT o.id, count(*), sum(e.day) FROM orders o JOIN events e ON e.order_id = o.id WHERE o.id < 9 GROUP BY 1 ORDER BY 1",
+            "SELECT * FROM late ORDER BY id",
             "SELECT id FROM orders ORDER BY id DESC LIMIT 3");
 
     /** What the source answered after one commit. */
@@ -61,6 +62,7 @@ class TableHistoryIT {
                 CREATE TABLE events_0 PARTITION OF events FOR VALUES FROM (0) TO (1);
                 CREATE TABLE notes (n int, body text);
                 CREATE TABLE plain (id int PRIMARY KEY);
+                CREATE TABLE late (id int PRIMARY KEY, n int);
                 CREATE TABLE kept_people (id int PRIMARY KEY, tenant int, name text, salary int);
                 CREATE TABLE kept_stock (id int PRIMARY KEY, n int, old text, code text);
                 CREATE VIEW names AS SELECT name FROM kept_people;
@@ -110,7 +112,9 @@ class TableHistoryIT {
         var random = new SplittableRandom(SEED);
         List<Moment> moments = new ArrayList<>();
         for (int commit = 1; commit <= COMMITS; commit++) {
-            String position = positionAfter(draw(random, commit));
+            String position = positionAfter(draw(random, commit)
+                    + "; INSERT INTO late VALUES (%d, 0); UPDATE late SET n = n + 1 WHERE id = %d"
+                            .formatted(commit, random.nextInt(commit)));
             moments.add(new Moment(
                     position,
                     rows(source, "SELECT clock_timestamp()::text").getFirst(),
@@ -125,7 +129,8 @@ class TableHistoryIT {
                     process.destroyForcibly();
                     process.onExit().join();
                 });
-                cluster.run("start " + apply.name()).succeeded();
+                cluster.run("up", "--set", "history.tables=late").succeeded();
+                cluster.awaitPostgres();
             }
         }
         outliveLogs();
@@ -136,6 +141,11 @@ class TableHistoryIT {
                 for (int i = 0; i < QUERIES.size(); i++) {
                     boolean byTime = random.nextBoolean();
                     String answer = asOf(live, byTime ? moment.time : moment.position, QUERIES.get(i));
+                    if (QUERIES.get(i).contains("late")
+                            && moments.indexOf(moment) < COMMITS / 2 - 1
+                            && answer.equals("72000")) {
+                        continue;
+                    }
                     // A change of schema has no time, and a table is held while the rows of a partition are looked up.
                     if (answer.equals("72000") || (byTime && answer.equals("55000"))) {
                         refused++;
@@ -152,7 +162,7 @@ class TableHistoryIT {
             assertThat(rows(live, "SELECT DISTINCT _ended_by FROM \"orders$history\" ORDER BY 1"))
                     .containsExactly("delete", "truncate", "update", "null");
         }
-        assertThat(refused).isLessThan(COMMITS * QUERIES.size() / 5);
+        assertThat(refused).isLessThan(COMMITS * QUERIES.size() / 20);
     }
 
     private static String draw(SplittableRandom random, int commit) {

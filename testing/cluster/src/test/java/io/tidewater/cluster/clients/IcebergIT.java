@@ -49,7 +49,7 @@ class IcebergIT {
 
     @BeforeAll
     static void up() throws SQLException {
-        cluster = TestCluster.small(dir, "--set", "apply.interval=300ms");
+        cluster = TestCluster.small(dir, "--set", "apply.interval=300ms", "--set", "history.tables=kinds,shipments");
         try (Connection source = cluster.source()) {
             update(source, """
                     CREATE TABLE shipments (id integer PRIMARY KEY, state text, obsolete text);
@@ -142,6 +142,8 @@ class IcebergIT {
         assertThat(texts(read.get("rates"))).containsExactlyInAnyOrder("1|nan", "2|0.5");
         assertThat(texts(read.get("reserved"))).containsExactly("1|2|f");
         assertThat(read.get("empty")).isEmpty();
+        assertThat(texts(read.get("history_then"))).containsExactlyInAnyOrderElementsOf(texts(read.get("shipments")));
+        assertThat(read.get("history_deleted")).hasSize((int) count);
         if (engine.equals("spark")) {
             assertThat(texts(read.get("lineage"))).containsExactly("None|None", "None|None");
         }

@@ -21,6 +21,7 @@ import io.tidewater.table.history.HistoryColumns;
 import io.tidewater.table.schema.Column;
 import io.tidewater.table.schema.TableSchema;
 import io.tidewater.table.schema.Value;
+import io.tidewater.table.schema.ValueOrder;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -64,6 +65,9 @@ final class Historians {
         while (source.at(then).isEmpty()) {
             then--;
         }
+        for (Table table : tables.values()) {
+            checkSpan(present, table, position, byTime);
+        }
         HistorySnapshot past;
         try {
             past = HistorySnapshot.at(
@@ -92,6 +96,31 @@ final class Historians {
                 }
             }
         }
+    }
+
+    /** As a user would ask the history for the rows of one position or time. */
+    private void checkSpan(MirrorSnapshot present, Table table, long position, boolean byTime) {
+        long bound = byTime ? source.commitTime(position) : position;
+        Column from = byTime ? HistoryColumns.FROM_TIME : HistoryColumns.FROM_POSITION;
+        Column to = byTime ? HistoryColumns.TO_TIME : HistoryColumns.TO_POSITION;
+        List<Column> columns = table.schema().columns();
+        int start = columns.size() + HistoryColumns.ALL.indexOf(from);
+        ScanRequest request = ScanRequest.of(
+                        table.schema().id(),
+                        Lists.transform(columns, Column::id),
+                        Filter.below(from.id(), new Value.OfLong(bound), true))
+                .narrowed(
+                        ScanRequest.Kind.HISTORY,
+                        Filter.or(Filter.above(to.id(), new Value.OfLong(bound), false), new Filter.IsNull(to.id())));
+        Promise.requireSameRows(
+                Analysts.rowsOf(
+                        present.scan(List.of(request), Cancellation.NONE).getFirst()),
+                versionsOf(table).stream()
+                        .filter(row -> ValueOrder.number(row.get(start).orElseThrow()) <= bound
+                                && row.get(start + 1).stream().allMatch(end -> ValueOrder.number(end) > bound))
+                        .map(row -> row.subList(0, columns.size()))
+                        .toList(),
+                "the history of %s where %s".formatted(table.schema().name(), request.filter()));
     }
 
     private static void requireDoubtedTime(ReadException e, boolean byTime) {
