@@ -53,7 +53,6 @@ public final class Main {
             NodeCommand.class,
             CertificateCommand.class,
             IndexCommand.class,
-            HistoryCommand.class,
             PauseCommand.class,
             ResumeCommand.class,
             ForgetQueryNodesCommand.class,

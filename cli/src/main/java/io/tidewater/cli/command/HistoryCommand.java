@@ -1,156 +1,56 @@
 package io.tidewater.cli.command;
 
-import com.google.common.base.Splitter;
-import io.tidewater.apply.history.HistoryControl;
-import io.tidewater.base.ClusterConfig;
-import io.tidewater.base.Environment;
+import io.tidewater.base.Json;
 import io.tidewater.base.UserError;
-import io.tidewater.objects.S3ObjectStore;
-import io.tidewater.table.history.EndedRows;
-import io.tidewater.table.history.Histories;
-import io.tidewater.table.history.HistoryGap;
-import io.tidewater.table.history.TableHistory;
-import io.tidewater.table.metalog.Commit;
-import java.time.Duration;
-import java.time.Instant;
-import java.time.temporal.ChronoUnit;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.function.Consumer;
-import java.util.function.Function;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
+import io.tidewater.cli.cluster.HistoryCluster;
+import java.sql.SQLException;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
-import picocli.CommandLine.Parameters;
 
 @Command(
         name = "history",
-        description = "Shows and erases the past of the tables in history.tables.",
+        description =
+                "Shows and erases the past of the tables in history.tables, or prepares the lived-in data that `bench` starts from.",
         footer = {
             "%nExamples:",
             "  tidewater history erase customers 17 42",
             "  tidewater history erase orders --by customer_id 17",
-            "  tidewater history erase order_lines 1001,3"
+            "  tidewater history erase order_lines 1001,3",
+            "",
+            "  tidewater up --set source.base_rows=kestrel:100M:7",
+            "  tidewater history write && tidewater bench",
+            "  tidewater history reset && tidewater bench --history-queries h1,h2,h3"
         },
-        subcommands = {HistoryCommand.Show.class, HistoryCommand.Erase.class, HistoryCommand.Drop.class})
+        subcommands = {
+            TableHistoryCommands.Show.class,
+            TableHistoryCommands.Erase.class,
+            TableHistoryCommands.Drop.class
+        })
 public final class HistoryCommand {
-    private static final Duration PATIENCE = Duration.ofMinutes(2);
-
-    private static void control(DirOption folder, Consumer<HistoryControl> action) {
-        ClusterConfig config = folder.open().config();
-        try (S3ObjectStore store = S3ObjectStore.open(config)) {
-            action.accept(new HistoryControl(Environment.SYSTEM, store, config.id()));
+    @Command(
+            name = "write",
+            description = "For `bench`: writes the missing files of source.base_rows. Machines can each write a part.")
+    int write(
+            @Mixin DirOption folder,
+            @Option(names = "--part", defaultValue = "1", description = "Which part, from 1 (default: 1).") int part,
+            @Option(names = "--parts", defaultValue = "1", description = "How many parts there are (default: 1).")
+                    int parts)
+            throws SQLException {
+        if (part < 1 || part > parts) {
+            throw new UserError("--part must be between 1 and --parts, which is %d.".formatted(parts));
         }
-    }
-
-    private static void await(DirOption folder, Function<HistoryControl, String> request) {
-        control(folder, histories -> {
-            if (!histories.await(request.apply(histories), PATIENCE)) {
-                throw new UserError(
-                        "The request is stored, but not done yet. Apply goes on with it, and `tidewater status` shows any obstacle.");
-            }
-        });
-    }
-
-    @Command(name = "list", description = "Shows how far back each table's history reaches, its gaps and its size.")
-    static final class Show implements Runnable {
-        @Mixin
-        DirOption folder = new DirOption();
-
-        @Override
-        public void run() {
-            control(folder, control -> {
-                Histories all = control.list();
-                all.tables().values().forEach(history -> System.out.println(describe(history, all.horizon())));
-            });
-        }
-
-        private static String describe(TableHistory history, Commit horizon) {
-            HistoryGap before = history.gaps().getFirst();
-            long start = Math.max(before.end().position(), horizon.position().value());
-            Instant since =
-                    Instant.EPOCH.plus(Math.max(before.end().latest(), horizon.timeMicros()), ChronoUnit.MICROS);
-            return "%s.%s: %s, %d ended versions in %d bytes, %d rows still to move%s"
-                    .formatted(
-                            history.table().namespace(),
-                            history.table().name(),
-                            before.isOpen()
-                                    ? "begins once it is copied"
-                                    : "from position %d (%s)".formatted(start, since),
-                            history.files().stream()
-                                    .mapToLong(file -> file.file().rows())
-                                    .sum(),
-                            history.files().stream()
-                                    .mapToLong(file -> file.file().length())
-                                    .sum(),
-                            history.debts().stream()
-                                    .flatMap(debt -> debt.rows().stream())
-                                    .mapToLong(EndedRows::count)
-                                    .sum(),
-                            Stream.concat(history.gaps().stream().skip(1), history.losses().stream())
-                                    .map(gap -> "\n  gap from position "
-                                            + gap.first().position()
-                                            + (gap.isOpen()
-                                                    ? ""
-                                                    : " up to " + gap.end().position()))
-                                    .collect(Collectors.joining()));
-        }
+        System.out.println(Json.text(new HistoryCluster(folder.open()).write(part - 1, parts)));
+        return 0;
     }
 
     @Command(
-            name = "erase",
-            description = "Erases every version of some rows that has ended. Delete them at the source first.")
-    static final class Erase implements Runnable {
-        @Parameters(index = "0", paramLabel = "TABLE", description = "Its name, or SCHEMA.NAME.")
-        String table = "";
-
-        @Parameters(
-                index = "1..*",
-                paramLabel = "KEY",
-                description =
-                        "A key. For several columns, their values with commas between; write a value's own comma as \\,.")
-        List<String> keys = List.of();
-
-        @Option(
-                names = "--by",
-                split = ",",
-                paramLabel = "COLUMN",
-                description = "The columns to go by, in place of the key.")
-        List<String> columns = new ArrayList<>();
-
-        @Mixin
-        DirOption folder = new DirOption();
-
-        @Override
-        public void run() {
-            List<List<String>> values = keys.stream()
-                    .map(key -> Splitter.onPattern("(?<!\\\\),")
-                            .splitToStream(key)
-                            .map(value -> value.replace("\\,", ","))
-                            .toList())
-                    .toList();
-            await(folder, histories -> histories.erase(table, columns, values));
-            System.out.println(
-                    "They are erased, and query nodes follow within a minute. They leave recent positions within tables.retention, the feed within changes.retention, and the bucket within tables.purge_within.");
-        }
-    }
-
-    @Command(
-            name = "drop",
-            description = "Deletes a table's whole past. If history.tables still lists it, its history begins again.")
-    static final class Drop implements Runnable {
-        @Parameters(index = "0", paramLabel = "TABLE", description = "Its name, or SCHEMA.NAME.")
-        String table = "";
-
-        @Mixin
-        DirOption folder = new DirOption();
-
-        @Override
-        public void run() {
-            await(folder, histories -> histories.drop(table));
-            System.out.println("The history is dropped.");
-        }
+            name = "reset",
+            description =
+                    "For `bench`: deletes all but the files of source.base_rows, and leaves only the store running. Run it on every machine at once.")
+    int reset(@Mixin DirOption folder) {
+        new HistoryCluster(folder.open()).reset();
+        System.out.println("This machine is back at the start. Once all are, `tidewater up` starts the nodes.");
+        return 0;
     }
 }
