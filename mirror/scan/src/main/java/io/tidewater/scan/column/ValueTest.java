@@ -68,11 +68,32 @@ public final class ValueTest {
             }
             return kept;
         }
+        if (set instanceof LongSet stripes
+                && stripes.isStriped()
+                && order == ValueOrder.INTEGERS
+                && values.nulls() == null) {
+            // Keys come nearly in order, so each mostly lies before the end of the same stripe as the last.
+            for (int i = 0, next = 0; i < count; i++) {
+                long key = numbers[i];
+                if ((next < stripes.highs.length && key > stripes.highs[next])
+                        || (next > 0 && key <= stripes.highs[next - 1])) {
+                    next = stripes.firstReaching(key);
+                }
+                rows[kept] = rows[i];
+                kept += next < stripes.lows.length && stripes.lows[next] <= key ? 1 : 0;
+            }
+            return kept;
+        }
         for (int i = 0; i < count; i++) {
             rows[kept] = rows[i];
             kept += !values.isNull(i) && contains(order.rank(numbers[i])) ? 1 : 0;
         }
         return kept;
+    }
+
+    /** As 1 or 0. A branch on it could not be predicted. */
+    private static int isZero(int bits) {
+        return ~(bits | -bits) >>> 31;
     }
 
     private boolean contains(long rank) {
@@ -92,10 +113,11 @@ public final class ValueTest {
             for (int i = 0; i < count; i++) {
                 int code = given[i];
                 rows[kept] = rows[i];
-                kept += (code == listed[0] || code == listed[1] || code == listed[2] || code == listed[3])
-                                && !values.isNull(i)
-                        ? 1
-                        : 0;
+                int hit = isZero(code ^ listed[0])
+                        | isZero(code ^ listed[1])
+                        | isZero(code ^ listed[2])
+                        | isZero(code ^ listed[3]);
+                kept += values.isNull(i) ? 0 : hit;
             }
             return kept;
         }

@@ -148,6 +148,7 @@ record FoundScan(Split split, List<Hit> hits, long estimatedRows, TableView view
                 && estimatedRows
                         >= FILLED
                                 * reading.dealt().share()
+                                / reading.dealt().stints()
                                 * ((double) bounds.upperEndpoint() - bounds.lowerEndpoint());
     }
 

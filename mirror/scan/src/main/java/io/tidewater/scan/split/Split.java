@@ -4,6 +4,7 @@ import io.tidewater.scan.column.Verdict;
 import io.tidewater.table.parquet.ParquetWriter;
 import io.tidewater.table.schema.Column;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -14,6 +15,8 @@ import java.util.stream.Stream;
  * @param columns those to yield, in order; none if only the number of rows matters
  */
 public record Split(TableAt table, Predicate filter, List<Column> columns, List<Slice> slices) {
+    private static final double SHARE_OF_KEYS = 0.4;
+
     /** The row groups of a part from {@code firstGroup} up to {@code endGroup}, or as many of those as it has. */
     public record Slice(Part part, int firstGroup, int endGroup) {
         public static Slice whole(Part part) {
@@ -46,7 +49,7 @@ public record Split(TableAt table, Predicate filter, List<Column> columns, List<
     public Split narrowed(Predicate term) {
         return new Split(
                 table,
-                Predicate.All.of(Stream.of(filter, term)),
+                withKeyBeforeRanges(Predicate.All.of(Stream.of(filter, term))),
                 columns,
                 slices.stream()
                         .filter(slice -> term.verdict(slice.part()) != Verdict.NONE)
@@ -79,5 +82,16 @@ public record Split(TableAt table, Predicate filter, List<Column> columns, List<
             splits.add(with(share));
         }
         return splits;
+    }
+
+    /** Files are sorted by their key, so a join's keys rule out whole blocks, however many they are. */
+    private Predicate withKeyBeforeRanges(Predicate.All all) {
+        List<Predicate> terms = new ArrayList<>(all.terms());
+        int keyId = table.schema().keyColumnIds().getFirst();
+        terms.sort(Comparator.comparingDouble(term ->
+                term instanceof Predicate.Within within && within.column().id() == keyId
+                        ? Math.min(term.selectivity(), SHARE_OF_KEYS)
+                        : term.selectivity()));
+        return new Predicate.All(terms);
     }
 }
