@@ -23,6 +23,8 @@ Shards are not built. Each shard's table is to be a stored table, with an attrib
 
 ## Room for the past
 
+This design was not built. [The past of tables](history.md) says what was, and why.
+
 History needs, for each row that has gone, the positions at which it came and went. Neither is in the tables today: compaction drops `_position`, and a change that deletes rows has no position.
 
 | option | cost | |
