@@ -33,7 +33,8 @@ public final class PgException extends RuntimeException {
             @Nullable String context,
             int position,
             @Nullable Throwable cause) {
-        super(message, cause);
+        // An overloaded node throws thousands a second.
+        super(message, cause, true, state != SqlState.INSUFFICIENT_RESOURCES);
         this.state = state;
         this.code = code;
         this.detail = detail;

@@ -1,5 +1,6 @@
 package io.tidewater.engine.admission;
 
+import io.tidewater.base.Background;
 import io.tidewater.scan.Cancellation;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
@@ -15,6 +16,10 @@ final class Stint implements AutoCloseable {
     final Seat seat;
     private final Scheduler scheduler;
     private final Effort effort;
+
+    /** The kernel puts such a thread last. It could also lose its core while it makes the others' changes to the schedule. */
+    private final boolean isInBackground = Background.isCurrent();
+
     private long reportedNanos;
     private Backlog.@Nullable Entry entry;
 
@@ -38,7 +43,7 @@ final class Stint implements AutoCloseable {
     void report() {
         measure();
         long remainingNanos = effort.remainingNanos();
-        if (Seat.rankOf(remainingNanos) == seat.rank()) {
+        if (isInBackground || Seat.rankOf(remainingNanos) == seat.rank()) {
             seat.heardNanos = reportedNanos;
         } else {
             scheduler.update(seat, remainingNanos);
@@ -48,7 +53,7 @@ final class Stint implements AutoCloseable {
     /** A small query wakes several threads on its way, and the kernel would keep each behind this one for milliseconds. */
     @SuppressWarnings("ThreadPriorityCheck")
     void letWakingThreadsPass() {
-        if (seat.hasPlace && effort.remainingNanos() >= Seat.SMALL_NANOS) {
+        if (!isInBackground && seat.hasPlace && effort.remainingNanos() >= Seat.SMALL_NANOS) {
             Thread.yield();
         }
     }
@@ -66,8 +71,7 @@ final class Stint implements AutoCloseable {
     void awaitBacklog(Cancellation cancellation) {
         long start = System.nanoTime();
         seat.isAsking = true;
-        scheduler.remove(seat);
-        measure();
+        end();
         try {
             while (seat.isHeldBack) {
                 cancellation.check();
@@ -75,7 +79,6 @@ final class Stint implements AutoCloseable {
             }
         } finally {
             begin();
-            seat.heardNanos = reportedNanos;
             seat.isAsking = false;
         }
     }
@@ -101,14 +104,25 @@ final class Stint implements AutoCloseable {
     public void close() {
         CURRENT.set(null);
         leaveBacklog();
-        scheduler.remove(seat);
+        end();
+    }
+
+    private void end() {
+        if (!isInBackground) {
+            scheduler.remove(seat);
+        }
         measure();
     }
 
     private void begin() {
         reportedNanos = System.nanoTime();
         seat.processorNanos = processorTime();
-        scheduler.add(seat, effort.remainingNanos());
+        seat.heardNanos = reportedNanos;
+        if (isInBackground) {
+            seat.hasPlace = true;
+        } else {
+            scheduler.add(seat, effort.remainingNanos());
+        }
         CURRENT.set(this);
     }
 
