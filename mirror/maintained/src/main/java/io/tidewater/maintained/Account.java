@@ -34,6 +34,11 @@ final class Account {
 
     private final Policy policy;
     private final Frequency frequency;
+    private final RunRate rate = new RunRate();
+
+    /** In {@link Policy#longestGap}. */
+    private double runsPerGap = WORTH_OF_A_COMMON_SCAN;
+
     private long hits;
     private long misses;
     private long upkeepNanos;
@@ -64,8 +69,14 @@ final class Account {
         frequency = new Frequency(queries);
     }
 
-    synchronized void asked() {
+    synchronized void asked(long nowNanos) {
         frequency.noteRun();
+        rate.noteRun(nowNanos);
+        runsPerGap = rate.perSecond() * policy.longestGap().toSeconds();
+    }
+
+    synchronized boolean runsSeldom() {
+        return runsPerGap < 1;
     }
 
     synchronized boolean isCommon() {
@@ -78,8 +89,9 @@ final class Account {
                 && meanNanos() * SLOW_RUNS_TO_SPEND >= policy.minSpent().toNanos();
     }
 
+    /** On a node that has only a few analysts, every statement is common. */
     private int worthOfAScan() {
-        return isCommon() ? WORTH_OF_A_COMMON_SCAN : 1;
+        return isCommon() ? (int) Math.clamp(runsPerGap, 1, WORTH_OF_A_COMMON_SCAN) : 1;
     }
 
     /** A part of a statement saves nothing if the rest of it is what takes the time. */

@@ -43,8 +43,14 @@ public final class KeptShape implements Upkeep.Listener {
     /** Few scans are faster. */
     private static final long SCAN_NANOS_PER_ROW = 3;
 
+    /** A common statement that runs seldom gets a shape of more rows only if its scans keep so much of a core busy. */
+    private static final long FEW_ROWS = 1_000_000;
+
+    private static final double BUSY_CORES = 0.25;
+
     private static final String UNPROVEN = "it has not yet run for as long as building it would take";
 
+    private static final String SELDOM = "it runs too seldom";
     private static final String MOSTLY_SMALL = "most of its keys need no shape";
 
     /** By then a build has shown much of its size, and a slow one should keep no others waiting. */
@@ -84,7 +90,6 @@ public final class KeptShape implements Upkeep.Listener {
     private final MaintainedQueries node;
     private final Environment environment;
     private final Reach reach = new Reach();
-    private final RunRate rate = new RunRate();
     final Account account;
     private final Supplier<CompiledQuery> lastSteps;
 
@@ -136,8 +141,7 @@ public final class KeptShape implements Upkeep.Listener {
         }
         long start = environment.nanoTime();
         askedNanos = start;
-        account.asked();
-        rate.noteRun(start);
+        account.asked(start);
         othersAreSmall = run.othersAreSmall();
         noteReach(question);
         // Otherwise the floor would pass the bound of a run that waits, which would then ask for a second shape.
@@ -306,9 +310,8 @@ public final class KeptShape implements Upkeep.Listener {
     private synchronized void consider(Snapshot snapshot) {
         if (upkeep != null || barred) {
             return;
-        } else if (!account.isCommon()
-                && rate.perSecond() * node.policy.longestGap().toSeconds() < 1) {
-            reason = wasDropped ? reason : "it runs too seldom";
+        } else if (!account.isCommon() && account.runsSeldom()) {
+            reason = wasDropped ? reason : SELDOM;
             return;
         }
         try {
@@ -329,6 +332,8 @@ public final class KeptShape implements Upkeep.Listener {
                 && (othersAreSmall || !isLong())
                 && !account.isDominant()) {
             refused(MOSTLY_SMALL);
+        } else if (account.runsSeldom() && rowsToBuild > FEW_ROWS && account.scanCores(now) < BUSY_CORES) {
+            refused(SELDOM);
         } else if (isDue()) {
             startedNanos = now;
             node.admit(this, query.database()).ifPresentOrElse(this::refused, this::start);
@@ -373,7 +378,7 @@ public final class KeptShape implements Upkeep.Listener {
     private void keep(Upkeep started, boolean mayScan) {
         Optional<String> why = Optional.of("it failed");
         try {
-            why = started.run(mayScan);
+            why = started.helpers.charge(() -> started.run(mayScan));
         } catch (RuntimeException e) {
             why = Optional.of(
                     e instanceof ArithmeticException ? "a total does not fit 64 bits" : String.valueOf(e.getMessage()));

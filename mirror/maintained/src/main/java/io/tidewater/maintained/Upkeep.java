@@ -2,6 +2,7 @@ package io.tidewater.maintained;
 
 import com.google.common.collect.Iterables;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.tidewater.base.Bill;
 import io.tidewater.base.Environment;
 import io.tidewater.base.Position;
 import io.tidewater.base.Work;
@@ -73,6 +74,9 @@ final class Upkeep implements Allowance {
     private volatile OptionalLong scanningSince = OptionalLong.empty();
     private long cpuNanos;
 
+    /** Until it ends, this has only the time of the threads that fetch and look up old rows for it. */
+    final Bill helpers = new Bill();
+
     /** @param isLong whether its build would read so many rows that it is to be stored */
     Upkeep(Recurring query, MaintainedQueries node, boolean isLong, Reach reach, Listener listener) {
 
@@ -133,6 +137,7 @@ final class Upkeep implements Allowance {
      * @param mayScan false if it is only to start if there is a checkpoint
      */
     Optional<String> run(boolean mayScan) {
+        helpers.noteLarge();
         try {
             for (boolean again = false; ; again = true) {
                 scanningSince = OptionalLong.empty();
@@ -305,7 +310,8 @@ final class Upkeep implements Allowance {
 
     private void account(boolean building) {
         long before = cpuNanos;
-        cpuNanos = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
+        cpuNanos = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime()
+                + helpers.totals().workNanos();
         listener.worked(cpuNanos - before, building);
     }
 

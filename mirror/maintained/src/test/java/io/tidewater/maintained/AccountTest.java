@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.time.Duration;
 import java.util.function.LongSupplier;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A shape is built while its window is empty and a scan takes a millisecond. Then the window fills. */
 class AccountTest {
@@ -21,7 +23,7 @@ class AccountTest {
             Duration.ofSeconds(5),
             Duration.ZERO,
             Policy.Builds.USUAL,
-            Duration.ofDays(1));
+            Duration.ofSeconds(2));
 
     private long queries;
     private Account account = new Account(POLICY, () -> queries);
@@ -80,6 +82,21 @@ class AccountTest {
         queries += 10_000;
 
         assertThat(paysForAMinute()).isFalse();
+    }
+
+    /** Its upkeep takes four times what its scans would. */
+    @ParameterizedTest
+    @CsvSource({"200, true", "3000, false"})
+    void aCommonShapeMayCostMoreOnlyIfItAlsoRunsOften(long gapMillis, boolean stays) {
+        scan(20, 100 * MILLI);
+        boolean pays = true;
+        for (int run = 0; run < 200; run++) {
+            now += gapMillis * MILLI;
+            account.asked(now);
+            account.hit(0, now);
+            pays = account.worked(run < 100 ? 0 : 400 * MILLI, false, now);
+        }
+        assertThat(pays).isEqualTo(stays);
     }
 
     @Test
