@@ -25,8 +25,8 @@ Tenants visit about equally often, so a byte spent on a small one spares more mi
 Sizes come from the directories of the node's own buckets, so the plan needs no record of queries, and is the same after a restart. A large tenant that is busy
 still gains: its misses go through the ordinary disk cache, which has the last quarter of the disk and keeps what is used.
 
-The tenants that a node is the second owner of count as 16 times their size, in the same ranking. So a failed node's small tenants, which are most of its queries, are already on their heirs' disks.
-The 16 is a guess. Second copies double what a node fetches at the peak.
+The tenants that a node was the second owner of counted as 16 times their size, which was a guess, and too few.
+[Keeping what is read](keeping-what-is-read.md) has replaced that, and ranks by table, column and age as well.
 
 ### Even shares
 
@@ -50,7 +50,7 @@ A tenant that is a number in one table and text in another used to have one owne
 | Knowing a file after a restart | By a hash of the part's bytes, which its directory has. | The disk cache's blocks go by the newest entries of the logs, and so are lost after `tables.retention`. A run's pages are good for days. |
 | A crash | Nothing is synced for safety. Every chunk has a checksum, and one that fails is fetched again. | |
 | Dropping some pages | The rest are copied to a new file. | Java cannot punch holes, and it is rare: pages that are no longer wanted stay until their room is. |
-| When to look at the plan again | Every 5 to 30 s, by what a plan costs, and at once when a node comes or goes. | The loader of slices waited 30 s, since loading cost cores. Fetching does not. |
+| When to look at the plan again | Every 5 s, and at once when a node comes or goes. | The loader of slices waited 30 s, since loading cost cores. Fetching does not. |
 
 ## What is not done
 

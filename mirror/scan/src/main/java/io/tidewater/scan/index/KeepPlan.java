@@ -19,7 +19,7 @@ import java.util.stream.Stream;
 /**
  * Which bytes of indexes by tenant a node keeps: the lightest in its buckets, as far as it has room. Their <em>weight</em> is all that
  * their tenant has in the index, times the {@link Rarity} of their age, and in a large page that of their column. Tenants visit about
- * equally often, so that is what sparing one wait costs. See journal/keeping-pages.md.
+ * equally often, so that is what sparing one wait costs. See journal/keeping-what-is-read.md.
  */
 final class KeepPlan {
     /** Weights are logarithms, in so many steps for each doubling. */
