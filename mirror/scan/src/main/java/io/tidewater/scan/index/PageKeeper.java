@@ -139,7 +139,7 @@ public final class PageKeeper {
         progress = new Progress(ranks, needs.ownBytes());
         boolean fetched = filler.fetch(needs, mostBytes());
         shelf.settle();
-        finished = fetched ? null : version;
+        finished = fetched || filler.isOverdue() ? null : version;
         finishedBytes = keptBytes();
         return fetched;
     }
