@@ -22,5 +22,5 @@ And without a parse of the query, its inputs are known only as words, so `DROP â
 ## An independent try
 
 A tester (a model) ran about 100 statements as three kinds of user, on nested, lent, unrestricted and swapped views, with and without the companion. None showed a closed row or column.
-But in the companion, a view earlier on the search path silently took the place of the source's table, also within the source's functions. Both are now refused.
+But in the companion, a view earlier on the search path silently took the place of the source's table, also within the source's functions. Both are now refused, unless the statement [names no own view](own-tables.md#other-queries-pay-nothing).
 Left open: a cast of such a bare name to `regclass` gives the view.

@@ -19,10 +19,12 @@ import io.tidewater.query.session.TemporaryTables;
 import io.tidewater.query.setting.SessionConventions;
 import io.tidewater.query.system.SearchPath;
 import io.tidewater.query.table.TableCommand;
+import io.tidewater.query.table.TableCommandParser;
 import io.tidewater.query.view.StoredTable;
 import io.tidewater.query.view.ViewCommand;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
 
@@ -77,14 +79,23 @@ public record TemporaryNames(Client client, QueryRunner runner, CompanionSession
     }
 
     boolean writesLastingTable(String sql) {
+        return writeIn(SqlText.of(sql).sql())
+                .filter(write -> !write.createsTemporary())
+                .filter(write -> write.targets().stream()
+                        .noneMatch(name -> name.schema().equals(StoredTable.TEMPORARY)
+                                || (name.schema().isEmpty() && names().contains(name.name()))))
+                .isPresent();
+    }
+
+    private static Optional<TableCommand> writeIn(String sql) {
         try {
-            return Command.parse(SqlText.of(sql).sql()) instanceof Command.Write(TableCommand change, var _)
-                    && !change.createsTemporary()
-                    && change.targets().stream()
-                            .noneMatch(name -> name.schema().equals(StoredTable.TEMPORARY)
-                                    || (name.schema().isEmpty() && names().contains(name.name())));
-        } catch (PgException _) {
-            return false;
+            return Command.parse(sql) instanceof Command.Write write
+                    ? Optional.of(write.change())
+                    : TableCommandParser.nestedIn(sql);
+        } catch (PgException e) {
+            return e.state() == SqlState.READ_ONLY_SQL_TRANSACTION
+                    ? TableCommandParser.nestedIn(sql)
+                    : Optional.empty();
         }
     }
 

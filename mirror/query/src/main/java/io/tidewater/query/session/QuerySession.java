@@ -24,10 +24,12 @@ import io.tidewater.query.route.Explanation;
 import io.tidewater.query.session.SessionStatement.Kind;
 import io.tidewater.query.setting.SettingCalls;
 import io.tidewater.query.table.TableCommand;
+import io.tidewater.query.table.TableCommandParser;
 import io.tidewater.query.view.ViewCommand;
 import io.tidewater.table.schema.SourceServer;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Supplier;
 
@@ -89,7 +91,19 @@ public final class QuerySession implements Session {
                         runner::settleDefaults,
                         runner::requireBuiltIn,
                         reads::pin)
-                .orElseGet(() -> routing.prepare(sql, declaredTypes, () -> prepareCommand(sql, declaredTypes)));
+                .orElseGet(() -> routing.prepare(sql, declaredTypes, () -> prepareInMirror(sql, declaredTypes)));
+    }
+
+    private Statement prepareInMirror(String sql, List<PgType> declaredTypes) {
+        try {
+            return prepareCommand(sql, declaredTypes);
+        } catch (PgException e) {
+            if (e.state() != SqlState.READ_ONLY_SQL_TRANSACTION) {
+                throw e;
+            }
+            TableCommand nested = TableCommandParser.nestedIn(sql).orElseThrow(() -> e);
+            return tables.prepare(sql, new Command.Write(nested, Set.of()), declaredTypes);
+        }
     }
 
     private Statement prepareCommand(String sql, List<PgType> declaredTypes) {
@@ -183,6 +197,7 @@ public final class QuerySession implements Session {
 
     @Override
     public void begin(TransactionMode.Isolation isolation) {
+        tables.noteIsolation(isolation);
         reads.beginTransaction(isolation.keepsSnapshot());
     }
 

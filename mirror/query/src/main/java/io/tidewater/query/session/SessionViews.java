@@ -44,11 +44,17 @@ final class SessionViews {
             if (newest.equals(base)) {
                 return this;
             }
-            var again = new Pending(newest);
             try {
+                Grants writer = changes.getFirst().writer;
+                var draft = new Draft(newest.objects(), newest, writer);
                 for (Change change : changes) {
-                    again = again.plus(change);
+                    if (!change.writer.equals(writer)) {
+                        writer = change.writer;
+                        draft = new Draft(newest.objects(), draft.result(), writer);
+                    }
+                    change.edit.accept(draft);
                 }
+                return new Pending(newest, changes, draft.result().sharingWith(result));
             } catch (PgException e) {
                 boolean writesTables =
                         !result.objects().tables().equals(base.objects().tables())
@@ -61,7 +67,6 @@ final class SessionViews {
                                         e)
                                 .withHint("Run the transaction again.");
             }
-            return again;
         }
     }
 

@@ -10,6 +10,7 @@ import io.tidewater.pgsql.PgException;
 import io.tidewater.pgsql.SqlState;
 import io.tidewater.pgsql.codec.EncodedValues;
 import io.tidewater.pgsql.lexer.Quoting;
+import io.tidewater.pgsql.settings.TransactionMode;
 import io.tidewater.pgsql.type.PgType;
 import io.tidewater.pgsql.type.Values;
 import io.tidewater.pgwire.server.Client;
@@ -17,6 +18,7 @@ import io.tidewater.pgwire.server.Result;
 import io.tidewater.pgwire.server.Statement;
 import io.tidewater.query.plan.QueryPlan;
 import io.tidewater.query.session.SessionStatement.Kind;
+import io.tidewater.query.table.Constants;
 import io.tidewater.query.table.CopiedRows;
 import io.tidewater.query.table.DeletedRows;
 import io.tidewater.query.table.StoredTypes;
@@ -92,12 +94,18 @@ final class TableStatements {
     /** That of a COPY, which the client may never finish. */
     private @Nullable TableWriter copying;
 
+    private boolean isSerializable;
+
     TableStatements(Shared shared, Client client, SessionReads reads, SessionViews views, QueryRunner runner) {
         this.shared = shared;
         this.client = client;
         this.reads = reads;
         this.views = views;
         this.runner = runner;
+    }
+
+    void noteIsolation(TransactionMode.Isolation isolation) {
+        isSerializable = isolation == TransactionMode.Isolation.SERIALIZABLE;
     }
 
     Statement prepare(String sql, Command.Write write, List<PgType> declaredTypes) {
@@ -108,6 +116,14 @@ final class TableStatements {
         }
         // Errors of its query may tell of the table, so the right to write that comes first.
         var _ = runner.atOnePosition(sql, false, standpoint -> checked(standpoint, write));
+        if (command instanceof TableCommand.Insert insert && insert.constants().isPresent()) {
+            return new SessionStatement(
+                    Kind.COMMAND,
+                    new PreparedQuery.Parameters(declaredTypes, Map.of()),
+                    List::of,
+                    values -> execute(sql, write, null, values),
+                    reads::pin);
+        }
         PreparedQuery query = runner.prepare(sql, command.rows().orElseThrow(), declaredTypes);
         return new SessionStatement(
                 Kind.COMMAND, query.parameters(), List::of, values -> execute(sql, write, query, values), reads::pin);
@@ -154,9 +170,22 @@ final class TableStatements {
                 writesOnlyRows,
                 standpoint -> checked(standpoint, write),
                 step -> {
+                    if (isSerializable && !step.isTemporary) {
+                        throw PgException.unsupported("writing a table in a SERIALIZABLE transaction")
+                                .withHint("Use REPEATABLE READ.");
+                    }
                     return switch (write.change()) {
                         case TableCommand.Create create -> create(step, create, Objects.requireNonNull(query), values);
-                        case TableCommand.Insert insert -> insert(step, insert, Objects.requireNonNull(query), values);
+                        case TableCommand.Insert insert ->
+                            query != null
+                                    ? insert(step, insert, query, values)
+                                    : insertConstants(step, insert)
+                                            .orElseGet(() -> insert(
+                                                    step,
+                                                    insert,
+                                                    runner.prepare(
+                                                            sql, insert.rows().orElseThrow(), List.of()),
+                                                    values));
                         case TableCommand.Delete delete -> delete(step, delete, Objects.requireNonNull(query), values);
                         case TableCommand.Refresh refresh -> refresh(step, refresh, sql);
                         case TableCommand.CopyIn copy -> copy(step, copy);
@@ -315,6 +344,26 @@ final class TableStatements {
             step.change(draft -> draft.rewrite(table, List.of(), added, origins));
             return Result.Done.inserted(StoredFile.rowsOf(added));
         });
+    }
+
+    /** Empty if that is left to the translator, whose errors are also the better ones. */
+    private Optional<Result> insertConstants(Step step, TableCommand.Insert insert) {
+        StoredTable table = step.target(insert.name(), Sort.TABLE, insert.tag());
+        Constants constants = insert.constants().orElseThrow();
+        try (TableWriter writer = writer(step, table, 0, reads::checkWanted)) {
+            if (!step.standpoint.meaning().conventions().unfollowed().isEmpty()
+                    || !constants.copyTo(new CopiedRows(table, insert.columns(), writer), client.settings())) {
+                return Optional.empty();
+            }
+            List<StoredFile> added = writer.finish();
+            step.change(draft -> draft.rewrite(table, List.of(), added, Origins.NONE));
+            return Optional.of(Result.Done.inserted(constants.size()));
+        } catch (PgException e) {
+            if (!e.code().startsWith("22") && e.state() != SqlState.FEATURE_NOT_SUPPORTED) {
+                throw e;
+            }
+            return Optional.empty();
+        }
     }
 
     private Result delete(Step step, TableCommand.Delete delete, PreparedQuery query, Values values) {

@@ -66,7 +66,8 @@ public sealed interface TableCommand {
     }
 
     /** @param columns empty if it lists none */
-    record Insert(String tag, Name name, List<String> columns, String statement) implements OfOne {
+    record Insert(String tag, Name name, List<String> columns, String statement, Optional<Constants> constants)
+            implements OfOne {
         @Override
         public Optional<String> rows() {
             return Optional.of(Translator.rowsWrittenBy(statement));

@@ -45,6 +45,23 @@ public final class TableCommandParser {
         return Optional.ofNullable(command);
     }
 
+    /** The refusal of a write within another statement, such as {@code WITH} or {@code EXPLAIN}. */
+    public static Optional<TableCommand> nestedIn(String sql) {
+        TokenCursor tokens = TokenCursor.of(sql);
+        for (tokens.next(); !tokens.atEnd(); tokens.next()) {
+            String tag = Ascii.toUpperCase(tokens.peek().text());
+            if ((tokens.acceptKeywords("insert", "into") || tokens.acceptKeywords("delete", "from"))
+                    && tokens.peekName()) {
+                return Optional.of(new TableCommand.Refused(
+                        tag,
+                        new NameReader(tokens).next(),
+                        false,
+                        PgException.unsupported(tag + " within another statement")));
+            }
+        }
+        return Optional.empty();
+    }
+
     private @Nullable TableCommand command() {
         if (tokens.acceptKeywords("create", "table") || tokens.acceptKeywords("create", "unlogged", "table")) {
             return create("CREATE TABLE", false, false);
@@ -225,6 +242,9 @@ public final class TableCommandParser {
         boolean lists = tokens.peek(1).isIdentifier()
                 && (tokens.peek(2).isSymbol(",") || tokens.peek(2).isSymbol(")"));
         List<String> columns = lists ? columnNames() : List.of();
+        int rest = tokens.mark();
+        Optional<Constants> constants = Constants.parse(tokens);
+        tokens.reset(rest);
         // No column has a default.
         var statement = new StringBuilder(tokens.sql());
         while (!tokens.atEnd()) {
@@ -234,7 +254,7 @@ public final class TableCommandParser {
                 statement.replace(token.start(), token.end(), "NULL   ");
             }
         }
-        return new TableCommand.Insert(tag, name, columns, statement.toString());
+        return new TableCommand.Insert(tag, name, columns, statement.toString(), constants);
     }
 
     private @Nullable TableCommand analyze() {

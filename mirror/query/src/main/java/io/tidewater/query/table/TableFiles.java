@@ -32,7 +32,6 @@ import io.tidewater.table.parquet.FileIndex;
 import io.tidewater.table.schema.Column;
 import io.tidewater.table.vector.RowBlock;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -50,6 +49,7 @@ public final class TableFiles {
     /** The other cores are left to queries, among them those whose rows are being written. */
     static final int ENCODERS = Math.ceilDiv(Runtime.getRuntime().availableProcessors(), 2);
 
+    private static final int PARALLEL_READS = 32;
     private static final Logger LOG = LoggerFactory.getLogger(TableFiles.class);
     private static final Executor ENCODING = Executors.newFixedThreadPool(
             ENCODERS, Thread.ofPlatform().name("encoding-", 0).daemon().factory());
@@ -208,7 +208,13 @@ public final class TableFiles {
                 return;
             }
             try (var writer = new TableWriter(this, table, _ -> {}, () -> {})) {
-                inputs.forEach(file -> writer.addRest(file, new BitSet()));
+                List<Column> columns = table.schema().sourceColumns();
+                for (List<StoredFile> wave : Lists.partition(inputs, PARALLEL_READS)) {
+                    environment
+                            .inParallel(wave, file -> read(file, columns))
+                            .forEach(blocks -> blocks.forEachRemaining(
+                                    block -> writer.add(block.columns(), UnaryOperator.identity())));
+                }
                 List<StoredFile> merged = writer.finish();
                 change.accept(before -> {
                     var draft = new Draft(before.objects(), before, Grants.OWNER);

@@ -27,6 +27,10 @@ public final class Draft {
     private final Map<String, OwnSchema> schemas = new LinkedHashMap<>();
     private final Map<Name, OwnRelation> relations = new LinkedHashMap<>();
     private final Map<Integer, List<StoredFile>> files;
+
+    /** By number, the files of the tables that it has written. */
+    private final Map<Integer, Map<Long, StoredFile>> edited = new HashMap<>();
+
     private final long sealedBefore;
     private final Grants writer;
     private int nextId;
@@ -38,7 +42,7 @@ public final class Draft {
         nextId = soFar.objects().nextId();
         soFar.objects().schemas().forEach(schema -> schemas.put(schema.name(), schema));
         soFar.objects().relations().forEach(this::put);
-        files = new HashMap<>(soFar.files());
+        files = soFar.files();
         sealedBefore = soFar.sealedBefore();
     }
 
@@ -122,26 +126,28 @@ public final class Draft {
             throw conflict(table);
         }
         put(table);
-        files.remove(table.storage());
+        edited.put(table.storage(), new LinkedHashMap<>());
         rewrite(table, List.of(), rows, Origins.NONE);
     }
 
     /** Takes some of a table's files away, and adds others. Writers that take no file twice do not conflict. */
     public void rewrite(StoredTable seen, List<StoredFile> removed, List<StoredFile> added, Origins origins) {
         StoredTable table = sameTable(seen);
-        Map<Long, StoredFile> byNumber = new LinkedHashMap<>();
-        filesOf(table).forEach(file -> byNumber.put(file.number(), file));
+        Map<Long, StoredFile> byNumber = edited.computeIfAbsent(table.storage(), storage -> {
+            Map<Long, StoredFile> all = new LinkedHashMap<>();
+            files.getOrDefault(storage, List.of()).forEach(file -> all.put(file.number(), file));
+            return all;
+        });
         if (!removed.stream().allMatch(file -> byNumber.remove(file.number(), file))
                 || !added.stream().allMatch(file -> byNumber.putIfAbsent(file.number(), file) == null)) {
             throw conflict(table);
         }
-        files.put(table.storage(), List.copyOf(byNumber.values()));
         put(table.from(table.origins().plus(origins)));
     }
 
     public void truncate(StoredTable seen) {
         put(sameTable(seen).from(Origins.NONE));
-        files.remove(seen.storage());
+        edited.put(seen.storage(), new LinkedHashMap<>());
     }
 
     /** For a change that would take away rows which another transaction has added since. */
@@ -152,7 +158,8 @@ public final class Draft {
     }
 
     private List<StoredFile> filesOf(StoredTable table) {
-        return files.getOrDefault(table.storage(), List.of());
+        Map<Long, StoredFile> written = edited.get(table.storage());
+        return written != null ? List.copyOf(written.values()) : files.getOrDefault(table.storage(), List.of());
     }
 
     private StoredTable sameTable(StoredTable seen) {

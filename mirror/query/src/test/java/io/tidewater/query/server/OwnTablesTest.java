@@ -247,6 +247,8 @@ class OwnTablesTest {
                 DELETE FROM m.t RETURNING * | 0A000
                 INSERT INTO m.v VALUES (1) | 0A000
                 INSERT INTO elsewhere.m.t VALUES (1) | 0A000
+                WITH s AS (SELECT 1) INSERT INTO m.t TABLE s | 0A000
+                BEGIN ISOLATION LEVEL SERIALIZABLE; TRUNCATE m.t | 0A000
                 CREATE TABLE m.u (n int, n int) | 42701
                 CREATE TABLE m.v (n int) | 42P07
                 CREATE TABLE absent.u (n int) | 3F000
@@ -265,6 +267,7 @@ class OwnTablesTest {
                 """.lines().toList()) {
             int bar = line.lastIndexOf('|');
             assertThat(failure(writer, line.substring(0, bar))).as(line).isEqualTo(line.substring(bar + 2));
+            rows(writer, "ROLLBACK");
         }
         assertThat(sum(other)).isEqualTo("6");
     }

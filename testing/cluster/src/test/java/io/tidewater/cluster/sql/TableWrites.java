@@ -126,7 +126,7 @@ final class TableWrites {
             case 9, 10 -> {
                 String end = any(List.of("\n", "\r\n"));
                 yield List.of(new Write(
-                        "COPY %s FROM STDIN (FORMAT csv, HEADER)".formatted(table),
+                        "COPY %s (id, c0, c1, c2) FROM STDIN (FORMAT csv, HEADER)".formatted(table),
                         "head" + end + rows(end, () -> random.nextInt(50) + "," + each(sorts, (sort, _) -> cell(sort)))
                                 + end));
             }
@@ -181,7 +181,10 @@ final class TableWrites {
     }
 
     private String literal(Sort sort) {
-        return random.nextInt(15) == 0 ? any(List.of("NULL", "DEFAULT", "2.5")) : "'" + text(sort) + "'";
+        return random.nextInt(15) == 0
+                ? any(List.of("NULL", "DEFAULT", "2.5"))
+                : "'" + text(sort)
+                        + (random.nextInt(15) == 0 ? "'::" + sort.type.replaceFirst("\\(.*| NOT NULL", "") : "'");
     }
 
     private String cell(Sort sort) {
