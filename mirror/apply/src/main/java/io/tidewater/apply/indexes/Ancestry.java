@@ -5,6 +5,7 @@ import io.tidewater.apply.work.Workbench;
 import io.tidewater.table.codec.CorruptDataException;
 import io.tidewater.table.parquet.MissingFileException;
 import io.tidewater.table.schema.Column;
+import io.tidewater.table.schema.TableSchema;
 import io.tidewater.table.state.Ancestor;
 import io.tidewater.table.state.DeleteVectors;
 import io.tidewater.table.state.IndexDefinition;
@@ -20,7 +21,12 @@ import org.slf4j.LoggerFactory;
 
 /** The way from a child table to its tenants, which it finds in its ancestors' target files. */
 record Ancestry(List<Step> steps) {
-    record Step(TableState table, Column join, Column next) {}
+    record Step(TableState table, Column join, Column next) {
+        /** Whether a value has one row at most, or one in each shard. */
+        boolean joinsKey() {
+            return table.schema().sourceKeyIds().equals(List.of(join.id()));
+        }
+    }
 
     private static final Logger LOG = LoggerFactory.getLogger(Ancestry.class);
     private static final int MANY_MISSING = 100;
@@ -68,8 +74,18 @@ record Ancestry(List<Step> steps) {
     /** The most heap that the search takes for each value by which children refer to their parents. */
     int bytesPerCode() {
         return steps.stream()
-                .mapToInt(step -> 18 + (step.join.type().isLong() ? 0 : 8) + (steps.size() > 1 ? 8 : 0))
+                .mapToInt(step -> 18
+                        + (step.table.schema().isSharded() ? 56 : 0)
+                        + (step.join.type().isLong() ? 0 : 8)
+                        + (steps.size() > 1 ? 8 : 0))
                 .sum();
+    }
+
+    /** Whether the rows of this child have their ancestors in their own shards. */
+    boolean isByShard(TableSchema child) {
+        return child.isSharded()
+                && !steps.isEmpty()
+                && steps.stream().allMatch(step -> step.table.schema().isSharded());
     }
 
     /** Whether a table on the way has only some of its rows so far. */
@@ -83,7 +99,8 @@ record Ancestry(List<Step> steps) {
      * @param near when the children were written
      */
     CodeMap label(Workbench bench, DeleteVectors vectors, KeyDisk disk, Referred referred, Lineage near, int threads) {
-        Optional<Referred> above = Optional.of(new Referred(bench.limits())).filter(_ -> steps.size() > 1);
+        Optional<Referred> above =
+                Optional.of(new Referred(bench.limits(), referred.byShard)).filter(_ -> steps.size() > 1);
         var search = new ParentSearch(bench, vectors, disk, steps.getFirst(), referred, above, threads);
         CodeMap links = search.answers();
         try {

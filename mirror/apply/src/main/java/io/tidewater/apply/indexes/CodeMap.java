@@ -1,7 +1,7 @@
 package io.tidewater.apply.indexes;
 
 import io.tidewater.table.state.Labels;
-import io.tidewater.table.vector.ColumnVector;
+import io.tidewater.table.state.LinkPairs;
 import io.tidewater.table.vector.LongVector;
 import java.util.Arrays;
 import java.util.Set;
@@ -29,15 +29,19 @@ final class CodeMap {
     private final AtomicLongArray used;
     private final AtomicInteger open;
 
-    /** The places at which a child had the code of a parent, and another value. */
-    private final Set<Integer> mistaken = ConcurrentHashMap.newKeySet();
+    /** The links of the children that had the code of a parent, and another value. */
+    private final Set<Long> mistaken = ConcurrentHashMap.newKeySet();
 
-    CodeMap(CodeSet codes, boolean ofStrings, boolean answersWithStrings) {
+    /** The links of the codes that have given a label. Empty where a code is its link. */
+    private final long[] links;
+
+    CodeMap(CodeSet codes, boolean areChecked, boolean answersAreChecked, boolean byShard) {
+        links = new long[byShard ? codes.size() : 0];
         this.codes = codes;
         answers = new long[codes.size()];
         Arrays.fill(answers, Labels.NONE);
-        checks = new long[ofStrings ? codes.size() : 0];
-        answerChecks = new long[answersWithStrings ? codes.size() : 0];
+        checks = new long[areChecked ? codes.size() : 0];
+        answerChecks = new long[answersAreChecked ? codes.size() : 0];
         answered = new AtomicLongArray(Math.ceilDiv(codes.size(), Long.SIZE));
         used = new AtomicLongArray(answered.length());
         open = new AtomicInteger(codes.size());
@@ -60,7 +64,8 @@ final class CodeMap {
     }
 
     long retainedBytes() {
-        return (long) Long.BYTES * (2L * answers.length + checks.length + answerChecks.length) + 2L * answers.length;
+        return (long) Long.BYTES * (2L * answers.length + checks.length + answerChecks.length + links.length)
+                + 2L * answers.length;
     }
 
     /** Whether one from the least to the most has no answer. */
@@ -116,9 +121,8 @@ final class CodeMap {
     }
 
     /** The label of each child. All their codes must have been asked for. */
-    long[] labels(ColumnVector referring) {
-        var children = new Codes(referring);
-        long[] labels = new long[referring.size()];
+    long[] labels(Codes children) {
+        long[] labels = new long[children.values().size()];
         for (int row = 0; row < labels.length; row++) {
             labels[row] = row > 0 && children.same(row, row - 1) ? labels[row - 1] : label(children, row);
         }
@@ -128,34 +132,79 @@ final class CodeMap {
     private long label(Codes children, int row) {
         int place = codes.placeOf(children.code(row));
         if (checks.length > 0 && answers[place] != Labels.NONE && checks[place] != children.check(row)) {
-            mistaken.add(place);
+            mistaken.add(children.link(row));
             return Labels.NONE;
         }
         set(used, place);
+        if (links.length > 0) {
+            links[place] = children.link(row);
+        }
         return answers[place];
     }
 
-    int size() {
-        return codes.size();
+    /** The links for the labels that it has given, in their order. */
+    interface Links {
+        int size();
+
+        /** Those at some neighbouring places. A place may have none, or two. */
+        void addTo(int from, int to, LongVector.Builder links, LongVector.Builder labels);
+
+        default void appendTo(EntryBuffer entries, int from, int to) {
+            var links = new LongVector.Builder(to - from);
+            var labels = new LongVector.Builder(to - from);
+            addTo(from, to, links, labels);
+            entries.column(0).append(links.build(), 0, links.size());
+            entries.column(1).append(labels.build(), 0, labels.size());
+        }
     }
 
-    /** Appends the links for the labels that it has given to some neighbouring codes. */
-    void addLinks(int from, int to, EntryBuffer into) {
-        var links = new LongVector.Builder(to - from);
-        var labels = new LongVector.Builder(to - from);
-        boolean anyMistaken = !mistaken.isEmpty();
-        for (int place = from; place < to; place++) {
-            if (anyMistaken && mistaken.contains(place)) {
-                links.add(codes.get(place));
-                labels.add(Labels.NONE);
-            }
-            if (isSet(used, place)) {
-                links.add(codes.get(place));
-                labels.add(answers[place]);
+    private record Sorted(LinkPairs pairs) implements Links {
+        @Override
+        public int size() {
+            return pairs.size();
+        }
+
+        @Override
+        public void addTo(int from, int to, LongVector.Builder links, LongVector.Builder labels) {
+            for (int place = from; place < to; place++) {
+                links.add(pairs.link(place));
+                labels.add(pairs.label(place));
             }
         }
-        into.column(0).append(links.build(), 0, links.size());
-        into.column(1).append(labels.build(), 0, labels.size());
+    }
+
+    Links links() {
+        if (links.length == 0) {
+            return new InPlace();
+        }
+        var all = new LinkPairs.Builder();
+        IntStream.range(0, links.length)
+                .filter(place -> isSet(used, place))
+                .forEach(place -> all.add(links[place], answers[place]));
+        mistaken.forEach(link -> all.add(link, Labels.NONE));
+        return new Sorted(all.build());
+    }
+
+    private final class InPlace implements Links {
+        @Override
+        public int size() {
+            return codes.size();
+        }
+
+        @Override
+        public void addTo(int from, int to, LongVector.Builder links, LongVector.Builder labels) {
+            boolean anyMistaken = !mistaken.isEmpty();
+            for (int place = from; place < to; place++) {
+                if (anyMistaken && mistaken.contains(codes.get(place))) {
+                    links.add(codes.get(place));
+                    labels.add(Labels.NONE);
+                }
+                if (isSet(used, place)) {
+                    links.add(codes.get(place));
+                    labels.add(answers[place]);
+                }
+            }
+        }
     }
 
     private static boolean isSet(AtomicLongArray bits, int place) {

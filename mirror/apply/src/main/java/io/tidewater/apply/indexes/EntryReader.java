@@ -3,7 +3,9 @@ package io.tidewater.apply.indexes;
 import io.tidewater.table.index.IndexPages;
 import io.tidewater.table.page.StringTable;
 import io.tidewater.table.parquet.RowGroup;
+import io.tidewater.table.schema.TableSchema;
 import io.tidewater.table.state.Labels;
+import io.tidewater.table.vector.BytesVector;
 import io.tidewater.table.vector.ColumnVector;
 import io.tidewater.table.vector.LongVector;
 import io.tidewater.table.vector.RowBlock;
@@ -73,9 +75,14 @@ final class EntryReader {
         Arrays.setAll(numbers, at -> (long) group.firstRow() + rows[at]);
         append(filePlace + 1, LongVector.of(numbers));
         if (source.index().byTenant()) {
+            var children = new Codes(
+                    values,
+                    source.isByShard()
+                            ? (BytesVector) taken.column(source.layout().placeOf(TableSchema.SHARD.id()))
+                            : null);
             append(
                     filePlace + 2,
-                    LongVector.of(labels.map(it -> it.labels(values)).orElseGet(() -> Labels.of(values))));
+                    LongVector.of(labels.map(it -> it.labels(children)).orElseGet(() -> Labels.of(values))));
         }
         return true;
     }

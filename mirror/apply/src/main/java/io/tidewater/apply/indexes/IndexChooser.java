@@ -275,7 +275,7 @@ public final class IndexChooser {
 
     /** A parent has one row for each value. A sample shows few of a large table's repeats, so even those count. */
     private boolean listsMembers(Ancestry.Step step) {
-        return !step.table().schema().keyColumnIds().equals(List.of(step.join().id()))
+        return !step.joinsKey()
                 && !step.table().files().isEmpty()
                 && IndexSample.take(bench, step.table(), step.join())
                         .variety(step.join())
@@ -286,7 +286,7 @@ public final class IndexChooser {
     private IndexRequest belowMemberships(MirrorState state, IndexRequest want) {
         TableSchema table = state.table(want.tableId()).schema();
         List<Ancestor> way = want.ancestors();
-        if (way.isEmpty() || table.keyColumnIds().equals(List.of(want.columnId()))) {
+        if (way.isEmpty() || table.sourceKeyIds().equals(List.of(want.columnId()))) {
             return want;
         }
         return Ancestry.of(state, table.column(want.columnId()).orElseThrow(), way)

@@ -47,6 +47,7 @@ final class IndexSource {
     private final Column indexed;
     private final List<Column> held;
     private final Ancestry ancestry;
+    private final boolean byShard;
     private final EntryLayout layout;
     private final Loads loads;
     private final IndexRun.Labelled labelled;
@@ -70,6 +71,7 @@ final class IndexSource {
         indexed = table.column(index.columnId()).orElseThrow();
         held = index.heldColumns(table);
         ancestry = Ancestry.of(state, indexed, index.ancestors()).orElseThrow();
+        byShard = ancestry.isByShard(table);
         layout = EntryLayout.of(table, index);
         loads = new Loads(bench.limits(), table, index);
         labelled = IndexRun.Labelled.in(state);
@@ -85,6 +87,11 @@ final class IndexSource {
 
     Ancestry ancestry() {
         return ancestry;
+    }
+
+    /** See {@link Codes#shards}. */
+    boolean isByShard() {
+        return byShard;
     }
 
     IndexRun.Labelled labelled() {
@@ -109,10 +116,11 @@ final class IndexSource {
 
     /** Returns the ids of the files whose values are too long. */
     List<Long> readReferring(List<Loads.Share> shares, Referred into) {
-        return read(shares, List.of(indexed), (_, group, rows, live) -> {
-            into.add(rows.column(0), live, group.stats(indexed));
-            return true;
-        });
+        return read(
+                shares, byShard ? List.of(indexed, TableSchema.SHARD) : List.of(indexed), (_, group, rows, live) -> {
+                    into.add(Codes.of(rows, byShard), live, group.stats(indexed));
+                    return true;
+                });
     }
 
     /** Returns the ids of the files whose values are too long, or at which the sink has stopped. */

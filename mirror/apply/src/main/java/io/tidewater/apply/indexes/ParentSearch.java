@@ -6,6 +6,7 @@ import io.tidewater.table.metalog.Segment;
 import io.tidewater.table.parquet.ColumnStats;
 import io.tidewater.table.parquet.ParquetWriter;
 import io.tidewater.table.parquet.RowGroup;
+import io.tidewater.table.schema.TableSchema;
 import io.tidewater.table.schema.Value;
 import io.tidewater.table.state.DeleteVectors;
 import io.tidewater.table.state.Lineage;
@@ -77,7 +78,8 @@ final class ParentSearch {
         wanted = new CodeMap(
                 referred.takeCodes(bench, threads),
                 !hasOrderedCodes(),
-                found.isPresent() && !step.next().type().isLong());
+                found.isPresent() && (referred.byShard || !step.next().type().isLong()),
+                referred.byShard);
         mayBeReferred = referred.mayLieIn(step.join().type());
     }
 
@@ -92,8 +94,8 @@ final class ParentSearch {
                 .toList());
         long rows = rest.stream().mapToLong(file -> file.file().rows()).sum();
         boolean areMany = rows <= (long) FAR_PARENTS_PER_CODE * wanted.open();
-        if (!areMany && KeyedParents.serves(step)) {
-            new KeyedParents(bench, vectors, disk, step)
+        if (!areMany && step.joinsKey()) {
+            new KeyedParents(bench, vectors, disk, step, referred.byShard)
                     .find(
                             referred.openIn(wanted, MOST_LOOKED_UP),
                             (group, parents) -> consult(
@@ -105,7 +107,7 @@ final class ParentSearch {
         long forFew = Math.min(
                 FAR_SLICES * bench.limits().sliceRows(),
                 (long) FAR_GROUPS_PER_CODE * ParquetWriter.ROW_GROUP_ROWS * wanted.open());
-        rowsLeft.set(areMany ? Long.MAX_VALUE : hasOrderedCodes() ? forFew : 0);
+        rowsLeft.set(areMany ? Long.MAX_VALUE : step.join().type().isLong() ? forFew : 0);
         // Most rows never change, and files of inserts have the tighter bounds.
         readFar(rest.stream()
                 .sorted(Comparator.comparing(file -> file.lineage().kind() != Segment.Kind.INSERTS))
@@ -153,13 +155,17 @@ final class ParentSearch {
                         reader.groups().reversed().stream()
                                 .filter(group -> mayMatch(group.stats(step.join())))
                                 .toList(),
-                        List.of(step.join(), step.next()),
+                        referred.byShard
+                                ? List.of(step.join(), step.next(), TableSchema.SHARD)
+                                : List.of(step.join(), step.next()),
                         this::consult);
     }
 
     private boolean consult(RowGroup group, RowBlock parents, int[] live) {
-        int[] firsts = wanted.answer(new Codes(parents.column(0)), new Codes(parents.column(1)), live, found.isEmpty());
-        found.ifPresent(next -> next.add(parents.column(1), firsts, group.stats(step.next())));
+        Codes joins = Codes.of(parents, referred.byShard);
+        Codes nexts = found.isEmpty() ? new Codes(parents.column(1), null) : joins.with(parents.column(1));
+        int[] firsts = wanted.answer(joins, nexts, live, found.isEmpty());
+        found.ifPresent(next -> next.add(nexts, firsts, group.stats(step.next())));
         return spend(group.rows());
     }
 
@@ -173,7 +179,7 @@ final class ParentSearch {
     }
 
     private boolean hasOrderedCodes() {
-        return step.join().type().isLong();
+        return step.join().type().isLong() && !referred.byShard;
     }
 
     private boolean mayMatch(TargetFile file) {
@@ -181,7 +187,9 @@ final class ParentSearch {
     }
 
     private boolean mayMatch(ColumnStats parents) {
-        return (parents.min() instanceof Value.OfLong(long min) && parents.max() instanceof Value.OfLong(long max))
+        return (hasOrderedCodes()
+                        && parents.min() instanceof Value.OfLong(long min)
+                        && parents.max() instanceof Value.OfLong(long max))
                 ? wanted.isAnyOpen(min, max)
                 : mayBeReferred.test(parents);
     }

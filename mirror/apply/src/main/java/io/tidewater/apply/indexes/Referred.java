@@ -10,7 +10,6 @@ import io.tidewater.table.schema.ColumnType;
 import io.tidewater.table.schema.Value;
 import io.tidewater.table.schema.ValueOrder;
 import io.tidewater.table.vector.BytesVector;
-import io.tidewater.table.vector.ColumnVector;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -26,19 +25,22 @@ import java.util.stream.IntStream;
 final class Referred {
     private final List<long[]> pieces = new ArrayList<>();
     private final List<ColumnStats> ranges = new ArrayList<>();
-    private final List<ColumnVector> strings = new ArrayList<>();
+    private final List<Codes> kept = new ArrayList<>();
     private long count;
 
-    /** For strings. Where they are more, their parents are soon found by reading all. */
+    /** For values that their codes do not tell. Where they are more, their parents are soon found by reading all. */
     private long room;
 
-    Referred(Limits limits) {
+    /** See {@link Codes#shards}. */
+    final boolean byShard;
+
+    Referred(Limits limits, boolean byShard) {
+        this.byShard = byShard;
         room = limits.sortedBytes();
     }
 
     /** @param range holds the values of these rows */
-    void add(ColumnVector values, int[] rows, ColumnStats range) {
-        var all = new Codes(values);
+    void add(Codes all, int[] rows, ColumnStats range) {
         int[] heads = all.heads(rows);
         long[] codes =
                 CodeSet.distinct(Arrays.stream(heads).mapToLong(all::code).toArray(), heads.length);
@@ -47,9 +49,9 @@ final class Referred {
                 pieces.add(codes);
                 ranges.add(range);
                 count += codes.length;
-                if (room > 0 && values instanceof BytesVector) {
-                    strings.add(values.take(heads));
-                    room -= strings.getLast().retainedBytes();
+                if (room > 0 && (all.values() instanceof BytesVector || byShard)) {
+                    kept.add(all.take(heads));
+                    room -= kept.getLast().values().retainedBytes();
                 }
             }
         }
@@ -62,16 +64,16 @@ final class Referred {
 
     /** Up to so many of those that have no answer, as far as it has kept them. */
     List<Value> openIn(CodeMap answers, int most) {
-        if (strings.isEmpty()) {
+        if (kept.isEmpty() && !byShard) {
             return answers.openCodes()
                     .limit(most)
                     .<Value>mapToObj(Value.OfLong::new)
                     .toList();
         }
-        return strings.stream()
-                .flatMap(some -> IntStream.range(0, some.size())
-                        .filter(row -> answers.isOpen(new Codes(some).code(row)))
-                        .mapToObj(row -> requireNonNull(some.value(row))))
+        return kept.stream()
+                .flatMap(some -> IntStream.range(0, some.values().size())
+                        .filter(row -> answers.isOpen(some.code(row)))
+                        .mapToObj(row -> requireNonNull(some.values().value(row))))
                 .distinct()
                 .limit(most)
                 .toList();

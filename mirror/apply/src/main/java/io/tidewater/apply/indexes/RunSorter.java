@@ -97,7 +97,7 @@ final class RunSorter {
     /** Finds the labels for the children in some first files, and returns how many those are. */
     private int label(List<List<Loads.Share>> shares, List<TargetFile> files, int threads) {
         var claims = new FileClaims(shares, files.size());
-        var referred = new Referred(bench.limits());
+        var referred = new Referred(bench.limits(), source.isByShard());
         long mostCodes = means.heldBytes / 2 / source.ancestry().bytesPerCode();
         inTurn(claims, Collections.nCopies(threads, referred), _ -> {
             for (List<Loads.Share> some = claims.take(); !some.isEmpty(); some = claims.take()) {
@@ -146,7 +146,8 @@ final class RunSorter {
         return output.dictionaries().of(columnId).table();
     }
 
-    private List<DataFile> writeLinks(CodeMap links) {
+    private List<DataFile> writeLinks(CodeMap labelled) {
+        CodeMap.Links links = labelled.links();
         int perThread = Math.max(bench.limits().partBytes() / 16, Math.ceilDiv(links.size(), means.threads));
         int pieces = Math.ceilDiv(links.size(), perThread);
         return bench
@@ -158,7 +159,7 @@ final class RunSorter {
                             int end = (int) Math.min(links.size(), (piece + 1L) * perThread);
                             for (int from = piece * perThread; from < end; from += LINKS_AT_ONCE) {
                                 some.clear();
-                                links.addLinks(from, Math.min(end, from + LINKS_AT_ONCE), some);
+                                links.appendTo(some, from, Math.min(end, from + LINKS_AT_ONCE));
                                 writer.add(some);
                             }
                         }))

@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
  * One step from a child table toward its tenant.
@@ -19,10 +20,14 @@ import java.util.Optional;
 public record Edge(int lowerTableId, int lowerColumnId, Ancestor upper) {
     /**
      * From the parent upward. There are none unless it is a child's index and each step ends at a whole key: only then does a
-     * replaced row say all that has become of its value.
+     * replaced row say all that has become of its value. Among shards, a row's ancestors are those of its own shard.
      */
     static List<Edge> of(Map<Integer, TableState> tables, int tableId, IndexDefinition index) {
         List<Edge> edges = new ArrayList<>();
+        boolean byShard = Stream.concat(
+                        Stream.of(tableId), index.ancestors().stream().map(Ancestor::tableId))
+                .allMatch(
+                        id -> schema(tables, id).filter(TableSchema::isSharded).isPresent());
         int lowerTableId = tableId;
         int lowerColumnId = index.columnId();
         for (Ancestor upper : index.ancestors()) {
@@ -33,7 +38,8 @@ public record Edge(int lowerTableId, int lowerColumnId, Ancestor upper) {
                                     column.type().isLong() == key.type().isLong()))
                             .isEmpty()
                     || schema(tables, upper.tableId())
-                            .filter(table -> table.keyColumnIds().equals(List.of(upper.joinColumnId())))
+                            .filter(table -> (byShard ? table.sourceKeyIds() : table.keyColumnIds())
+                                    .equals(List.of(upper.joinColumnId())))
                             .isEmpty()) {
                 return List.of();
             }

@@ -100,6 +100,8 @@ final class SelectAnalyzer {
 
     private Rows inStages(Query.Select select) {
         from = new FromAnalyzer(analysis, outer).analyze(select.from());
+        List<Expr> conditions = new ArrayList<>();
+        from = new Input(analysis.shards.lifted(from.plan(), conditions), from.names(), from.order(), from.sequence());
         if (select.groupingSets().size() > 1) {
             from = from.refolded(Folding::padded);
         }
@@ -107,9 +109,10 @@ final class SelectAnalyzer {
         ExpressionAnalyzer expressions = analysis.expressions(scope);
         ExpressionAnalyzer perRow = analysis.expressions(outer.inner(from.names()));
         list(select, expressions);
-        where = select.where() == null
-                ? List.of()
-                : Core.conjuncts(perRow.condition(perRow.perRow(select.where(), "WHERE"), "WHERE"));
+        if (select.where() != null) {
+            conditions.addAll(Core.conjuncts(perRow.condition(perRow.perRow(select.where(), "WHERE"), "WHERE")));
+        }
+        where = List.copyOf(conditions);
         var computed = new GroupingKeys(expressions);
         List<List<Expr>> sets = groupingSets(select, expressions, computed);
         if (!computed.isEmpty()) {

@@ -1,5 +1,6 @@
 package io.tidewater.dialect.analysis;
 
+import com.google.common.collect.Sets;
 import io.tidewater.dialect.Relation;
 import io.tidewater.dialect.RowSecurity;
 import io.tidewater.dialect.analysis.scope.FromNamespace;
@@ -14,6 +15,7 @@ import io.tidewater.pgsql.PgException;
 import io.tidewater.table.schema.TableSchema;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +31,9 @@ public final class ShardReads {
 
     /** While a view is tried over all shards at once, the relations that its own text reads. */
     private @Nullable List<Plan> reads;
+
+    /** The steps that keep a table's rows to the present shard. */
+    private final Set<Plan> confinements = Sets.newIdentityHashSet();
 
     ShardReads(Analysis analysis) {
         this.analysis = analysis;
@@ -49,7 +54,30 @@ public final class ShardReads {
         }
         Expr own = shardOf(stored.names().columns());
         Input rows = within(wanted != null && wanted.constant() != null ? wanted : own, null, visible);
-        return wanted == null ? rows : rows.beside(List.of(equal(own, wanted)), List.of());
+        if (wanted == null) {
+            return rows;
+        }
+        Input confined = rows.beside(List.of(equal(own, wanted)), List.of());
+        confinements.add(confined.plan());
+        return confined;
+    }
+
+    /**
+     * Moves the tests of a FROM clause's shards to its WHERE, where that changes no row. The later passes then see a join by the shard
+     * as if it had been written.
+     */
+    Plan lifted(Plan from, List<Expr> where) {
+        if (from instanceof Plan.Select select && confinements.contains(select)) {
+            where.addAll(select.where());
+            return select.from();
+        }
+        return from instanceof Plan.Join join && !confinements.isEmpty() && !join.keepsRight()
+                ? new Plan.Join(
+                        join.type(),
+                        lifted(join.left(), where),
+                        join.keepsLeft() ? join.right() : lifted(join.right(), where),
+                        join.on())
+                : from;
     }
 
     Input rowsOf(Relation.SourceView view, Supplier<Rows> query) {

@@ -14,6 +14,7 @@ import io.tidewater.scan.page.Tenancy;
 import io.tidewater.scan.view.TableCaches;
 import io.tidewater.scan.view.TablesAtBatch;
 import io.tidewater.table.schema.Column;
+import io.tidewater.table.schema.TableSchema;
 import io.tidewater.table.state.Ancestor;
 import io.tidewater.table.state.Strays;
 import java.util.List;
@@ -50,7 +51,8 @@ record Placements(TablesAtBatch at, TableCaches caches, Cancellation cancellatio
         Reference parent = above.reference();
         PageSearch search = parent.search;
         if (search == null
-                || !parent.isKey(child.parentColumnId())
+                || !child.reference().isKeyOf(parent.schema(), child.parentColumnId())
+                || (parent.schema().isSharded() && !parent.equals(child.reference().shardOf))
                 || !(search.view().hasTail()
                         || parent.parts().table().rewrites().isEmpty())) {
             return null;
@@ -85,7 +87,8 @@ record Placements(TablesAtBatch at, TableCaches caches, Cancellation cancellatio
         }
         IndexedTable table = caches.indexedTables().of(at, ancestor.tableId());
         IndexedTable.Index index = table.ofValues(ancestor.nextColumnId(), ImmutableIntArray.of());
-        if (index == null || !table.parts().table().schema().keyColumnIds().equals(List.of(ancestor.joinColumnId()))) {
+        TableSchema schema = table.parts().table().schema();
+        if (index == null || !child.reference().isKeyOf(schema, ancestor.joinColumnId())) {
             return null;
         }
         Column key = table.parts().table().column(ancestor.joinColumnId());
@@ -95,7 +98,8 @@ record Placements(TablesAtBatch at, TableCaches caches, Cancellation cancellatio
             return null;
         }
         caches.of(ancestor.tableId()).noteQuery();
-        PageSearch search = PageFinder.ofTenants(index.view(), tenants, tenants.in(named));
+        PageSearch search =
+                PageFinder.ofTenants(index.view(), tenants, child.reference().inShard(schema, tenants.in(named)));
         return search == null ? null : search.lackedOriginally(key, keys, cancellation);
     }
 }

@@ -13,8 +13,10 @@ import io.tidewater.scan.split.TableParts;
 import io.tidewater.table.filter.Filter;
 import io.tidewater.table.schema.Column;
 import io.tidewater.table.schema.TableSchema;
+import io.tidewater.table.schema.Value;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One request of a statement, and what has been decided for it. */
@@ -57,6 +59,14 @@ final class Reference {
     /** For a child, its parents' keys. */
     @Nullable
     JoinKeys parents;
+
+    /** The one shard whose rows can have partners in the statement, if its parents have shown that. */
+    @Nullable
+    Value shard;
+
+    /** Those parents, which are all of that shard. */
+    @Nullable
+    Reference shardOf;
 
     Reference(ScanRequest request, IndexedTable table, ImmutableIntArray needed, SearchedColumns searchedColumns) {
         this.request = request;
@@ -114,7 +124,21 @@ final class Reference {
     }
 
     boolean isKey(int columnId) {
-        return leadsKey(columnId) && schema().keyColumnIds().size() == 1;
+        return isKeyOf(schema(), columnId);
+    }
+
+    /** Whether the column tells apart the rows of a table, as far as they can be partners of this one's. */
+    boolean isKeyOf(TableSchema table, int columnId) {
+        List<Integer> key = shard == null ? table.keyColumnIds() : table.sourceKeyIds();
+        return key.size() == 1 && key.getFirst() == columnId;
+    }
+
+    /** Of the rows of a table that pass a test, those that can be partners of this one's. */
+    Predicate inShard(TableSchema table, Predicate rows) {
+        return shard == null || !table.isSharded()
+                ? rows
+                : Predicate.All.of(Stream.of(
+                        rows, Predicate.of(Filter.equal(TableSchema.SHARD.id(), shard), _ -> TableSchema.SHARD)));
     }
 
     /** Whether it lists a few values of the first key column, by which the table's files are sorted. */

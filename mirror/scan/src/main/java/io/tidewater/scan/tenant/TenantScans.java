@@ -29,6 +29,7 @@ import io.tidewater.table.filter.Filter;
 import io.tidewater.table.filter.SemiJoin;
 import io.tidewater.table.filter.TopN;
 import io.tidewater.table.schema.Column;
+import io.tidewater.table.schema.TableSchema;
 import io.tidewater.table.schema.Value;
 import io.tidewater.table.schema.ValueOrder;
 import io.tidewater.table.state.Ancestor;
@@ -210,7 +211,7 @@ public final class TenantScans {
     static @Nullable Descent descentOf(Reference child, SemiJoin join, @Nullable Reference[] references) {
         Reference parent = references[join.otherScan()];
         Descent above = parent == null ? null : parent.descent;
-        if (above == null || child.request.topN() != null) {
+        if (above == null || child.request.topN() != null || join.columnId() == TableSchema.SHARD.id()) {
             return null;
         }
         var descent = new Descent(child, child.column(join.columnId()), above, join.otherColumnId());
@@ -238,6 +239,10 @@ public final class TenantScans {
         }
         for (SemiJoin join : reference.request.semiJoins()) {
             Descent descent = descentOf(reference, join, references);
+            if (descent != null && reference.shard == null && reference.schema().isSharded()) {
+                reference.shard = onlyShard(reference, join.otherScan());
+                reference.shardOf = references[join.otherScan()];
+            }
             if (descent != null && (childIndex(descent) != null || (own == null && siblingColumn(descent) != null))) {
                 long rows = rowsAsChild(descent);
                 // A search of its own needs no keys, and neither does the way that its runs are placed by.
@@ -248,6 +253,19 @@ public final class TenantScans {
             }
         }
         return best;
+    }
+
+    /** Null unless the child is joined to the parent by their shards too, and the parent's rows are all of one, as a tenant's mostly are. */
+    private @Nullable Value onlyShard(Reference child, int parentScan) {
+        Reference parent = requireNonNull(references[parentScan]);
+        int shard = TableSchema.SHARD.id();
+        for (SemiJoin join : child.request.semiJoins()) {
+            if (join.otherScan() == parentScan && join.columnId() == shard && join.otherColumnId() == shard) {
+                JoinKeys shards = keysOf(parent, shard);
+                return shards != null && shards.size() == 1 ? shards.vector().value(0) : null;
+            }
+        }
+        return null;
     }
 
     private static IndexedTable.@Nullable Index childIndex(Descent descent) {
@@ -358,8 +376,11 @@ public final class TenantScans {
     private void readChildren(Descent descent, IndexView index, JoinKeys parents) {
         Reference child = descent.reference();
         var placements = new Placements(at, caches, reading);
-        PageSearch search =
-                PageFinder.ofChildren(index, parents, () -> placements.of(descent, index, parents), child.filter());
+        PageSearch search = PageFinder.ofChildren(
+                index,
+                parents,
+                () -> placements.of(descent, index, parents),
+                child.inShard(child.schema(), child.filter()));
         if (search != null) {
             long rows =
                     (long) Math.ceil(2 * rowsAsChild(descent) * child.filter().selectivity());
@@ -377,7 +398,7 @@ public final class TenantScans {
         Reference sibling = descent.reference();
         Column key = descent.column();
         Tenancy tenants = requireNonNull(requireNonNull(descent.above()).reference().tenants);
-        OwnSearch found = OwnSearch.of(sibling, own, tenants, tenants.in(own));
+        OwnSearch found = OwnSearch.of(sibling, own, tenants, sibling.inShard(sibling.schema(), tenants.in(own)));
         if (found == null) {
             return;
         }

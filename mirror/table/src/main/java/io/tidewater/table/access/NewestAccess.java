@@ -38,6 +38,9 @@ public final class NewestAccess {
 
     private record Indexed(List<TableSchema> tables, Attributes database, PresentTables present) {}
 
+    private record About(SourceAccess record, Attributes database, SourceAccess access) {}
+
+    private volatile @Nullable About about;
     private volatile @Nullable Indexed indexed;
     private volatile @Nullable Amended amended;
     private SourceAccess last = SourceAccess.NONE;
@@ -62,7 +65,18 @@ public final class NewestAccess {
         SourceAccess access = record(newest.database());
         return known.filter(it -> it.isFollowed() || !access.exists())
                 .map(_ -> access.exists() ? access.lapsed(lapsed.get()) : access)
-                .map(record -> record.about(read.database()));
+                .map(record -> about(record, read.database()));
+    }
+
+    /** Each of several sources has a history to compare, and nearly every read asks what the last one did. */
+    @SuppressWarnings("ReferenceEquality") // Each is one object until it changes.
+    private SourceAccess about(SourceAccess record, Attributes database) {
+        About known = about;
+        if (known == null || known.record != record || known.database != database) {
+            known = new About(record, database, record.about(database));
+            about = known;
+        }
+        return known.access;
     }
 
     /** Empty unless {@code live} is past this position, or a new choice of tables and columns is. */

@@ -78,6 +78,11 @@ public record TableSchema(
         return !keyColumnIds.isEmpty() && keyColumnIds.getLast() == SHARD.id();
     }
 
+    /** Its key, without the shard. */
+    public List<Integer> sourceKeyIds() {
+        return isSharded() ? keyColumnIds.subList(0, keyColumnIds.size() - 1) : keyColumnIds;
+    }
+
     /** Whether the source has a key that no two of these rows share. */
     public boolean hasSourceKey() {
         return !hasRowId() && !isSharded();
