@@ -1,0 +1,53 @@
+# Large work beside small queries
+
+## The problem
+
+[At full size](portal-at-full-size.md), large queries took half of the cores and mostly timed out. Small tenants had a p99 of 500 ms at a tenth of the target, and an overload took 25 s to pass.
+Their slowest 1% "waited for an owner", which said nothing. So an owner now reports its own causes, and each statement has a bill of processor time, rows and fetched bytes on every node, also when it fails.
+
+Reading [the scheduler](one-scheduler.md) showed why large queries all advanced together. A row was guessed at 20 ns, and a query that outlasted its guess counted as larger, so a newer one took its place.
+Each helper thread counted as more work for its tenant. And a query that waited for the store left its core to the next, until all shared the link.
+
+## The choices
+
+Only the rows that say so were measured.
+
+| question | chosen | the others |
+|---|---|---|
+| The kernel's order | Large work moves to threads with a niceness of 10 once its rows are known, with all that it fetches. | A session's thread cannot take its niceness back. `SCHED_IDLE` would starve whoever holds a lock. Yielding showed no gain earlier, and stays for middling work. |
+| Room | It gets the cores that were idle in the last 250 ms but an eighth, and at least a quarter. | Niceness alone does nothing for a process in another scheduling group, such as a tunnel. |
+| The order | The least work left, times the queries that its tenant has (up to eight), less a sixteenth of its age. Nodes need not agree on a clock. | Adding up a tenant's queue let a flood of slightly cheaper queries starve another tenant, in a test. |
+| Estimates | What a row last cost in that form of query. | |
+| What is large | 250 ms, or 62 for a share, or 64 MB fetched. | **50 ms was worse, measured:** cold runs taught high costs, tenants of rank 2,000 to 20,000 queued on one niced core behind the compiler, and p99 was 251 and 372 ms where it had been 97 and 207. |
+| Refusing | Only while large queries wait for each other, by the pace of the last 2 s. A guess that no run has confirmed counts a quarter. | Refusing a lone query would turn a wrong guess into an error. |
+| The link | Small statements' fetches pass the queues, and have twice the room. Only two more large queries than places may wait for the store. | The client has 512 connections, which were never the limit. |
+
+### Full pools
+
+On a cold model, small queries spent 15 ms on their connections and waited 6 s for one. Slow queries held the pool, and no rule saw that: they waited for different things on different nodes, and the pool had only 35 connections.
+A node now watches the pool itself. Once it is full for a second, its slow queries are cut to a quarter. If it stays full, a quarter of it carries refusals.
+In a simulation an eighth was too little: a refusal holds its connection for a round trip, so 16 connections drained three times the load hardly faster than it came.
+
+### A small query's path
+
+A forwarded query makes two round trips, its client's and the owner's. The round that confirms its position runs beside the second. It woke six of the nodes' threads, and now four, since a sender writes its own frame while the socket surely has room.
+That was not timed: this kernel cannot delay packets, and loopback hides wake-ups.
+
+## Measured
+
+`--model 128 --seed 7 --query-nodes 2`, with two cores each, on a shared Xeon whose load was 20 to 100. Each figure is one step of 20 s. The builds' other code differs too, so **these show no gain of any one change**.
+
+| offered a second | before: answered, p50, p99 in ms | after |
+|---|---|---|
+| 235 | 238, 11, 98 | 229, 10, 72 |
+| 700 | 661, 10, 97 | 678, 9, 72 |
+| 1,170 | 1,196, 14, 207 | 1,152, 9, 118; in another run 173 to 376 |
+| 1,950 | | 1,869, and 2% refused |
+| 3,500 | 2,165 and 2,062 | |
+| 7,000 | | 2,349 and 1,721; in another run 2,274 and 1,738 |
+| 235 again | p99 of 166 in the first 5 s | Refusals for under 5 s, and then a p99 of 31 |
+
+So two nodes no longer collapse, and did not before this either. "Answered" goes by when a query was due. By when they ended, 1,630 to 2,220 were answered a second under three and a half times the load.
+A third of the samples then went to reading and refusing queries.
+
+Beside 20 analyses a second, with only this change between the builds, three warm steps at 700 had a p99 of 119, 145 and 109 ms, against 377, 207 and 111. The first, colder step was **worse**, at 2,748 against 422. That was the full pool above, before its rule.
