@@ -22,8 +22,13 @@ public final class OwnerCalls {
 
     private static final Duration CHECK_INTERVAL = Duration.ofMillis(10);
 
-    /** Lateness may be overload, which hedges must not feed: so many runs earn one, and only a few can be saved up. */
-    private static final int RUNS_PER_HEDGE = 32;
+    /** A hundred calls may wait, and each look at one is a wake-up. */
+    private static final long FIRST_LOOK_NANOS = Duration.ofMillis(25).toNanos();
+
+    private static final long LAST_LOOK_NANOS = Duration.ofMillis(100).toNanos();
+
+    /** Most late runs would be later still at a node that lacks their pages: so many runs earn one, and only a few can be saved up. */
+    private static final int RUNS_PER_HEDGE = 128;
 
     private static final int MOST_SAVED_HEDGES = 32;
 
@@ -112,7 +117,8 @@ public final class OwnerCalls {
 
         /** Waits a little, and returns whether it has ended in a way that no other node would better. */
         boolean await() {
-            environment.await(pending, CHECK_INTERVAL);
+            environment.await(
+                    pending, Duration.ofNanos(Math.clamp(elapsedNanos() / 4, FIRST_LOOK_NANOS, LAST_LOOK_NANOS)));
             look();
             return outcome() != Declined.UNAVAILABLE;
         }

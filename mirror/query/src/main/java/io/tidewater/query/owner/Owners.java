@@ -5,6 +5,7 @@ import io.tidewater.base.Environment;
 import io.tidewater.base.peer.QueryPeer;
 import io.tidewater.base.peer.QueryPeer.Health;
 import io.tidewater.base.peer.QueryPeers;
+import io.tidewater.base.peer.Standing;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -17,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Chooses who does a tenant's run: the node with the highest {@linkplain Claims claim} that is fit for it. A node is
- * passed over if it does not serve, has not taken the tenant over, is silent, or is slower than the others. This node does what no other
+ * passed over if it does not serve, has not taken the tenant over, is silent, is slower than the others, or gets {@link Relief}. This node does what no other
  * is fit for.
  *
  * <p>Any other node lacks most of the owner's pages, so a run costs several times as much there. While the cluster is strained, that would
@@ -27,9 +28,6 @@ public final class Owners {
     private static final long LEAST_HEDGE_NANOS = Duration.ofMillis(30).toNanos();
     private static final int HEDGE_FACTOR = 3;
     private static final long REFRESH_NANOS = Duration.ofMillis(100).toNanos();
-
-    /** A node at which more queries wait is crowded. */
-    private static final int MOST_WAITING = 8;
 
     /** Queues come and go faster than a run's detour is paid for. */
     private static final long STRAIN_NANOS = Duration.ofSeconds(1).toNanos();
@@ -46,6 +44,7 @@ public final class Owners {
     private volatile long sweptNanos;
     private final QueryPeer self;
     private final QueryPeers peers;
+    private final Relief relief;
     private final Environment environment;
     private final TenantCosts costs = new TenantCosts();
     private final Map<String, OwnerTimes> times = new ConcurrentHashMap<>();
@@ -55,7 +54,8 @@ public final class Owners {
     private volatile long strainedUntil;
 
     /** @param self stands for this node */
-    public Owners(QueryPeer self, QueryPeers peers, Environment environment) {
+    public Owners(QueryPeer self, QueryPeers peers, Relief relief, Environment environment) {
+        this.relief = relief;
         this.self = self;
         this.peers = peers;
         this.environment = environment;
@@ -134,11 +134,13 @@ public final class Owners {
     private boolean isFit(QueryPeer peer, TenantHash tenant, long now) {
         if (!peer.standing().serving() || hasGone(peer)) {
             return false;
+        } else if (tenant.step() < Standing.WHOLE_SHARE * relief.of(peer) && !isLarge(tenant)) {
+            return false;
         } else if (mustStay(tenant)) {
             return true;
         }
         // A small tenant who keeps its owner busy costs others little to fetch.
-        return !(isCrowded(peer) && costs.isBusy(tenant, now))
+        return !(Relief.isCrowded(peer) && costs.isBusy(tenant, now))
                 && (!isSlow(peer, peer.health(), now) || areMostSlow(now));
     }
 
@@ -162,10 +164,6 @@ public final class Owners {
     /** Whether the calls that wait for it are taking the connections of its callers' pools, which other owners' tenants need. */
     public boolean isStalled(QueryPeer peer) {
         return timesOf(peer).isStalled();
-    }
-
-    private static boolean isCrowded(QueryPeer node) {
-        return node.standing().waiting() > MOST_WAITING;
     }
 
     private boolean isSlow(QueryPeer peer, Health health, long now) {
@@ -209,8 +207,8 @@ public final class Owners {
                     .toArray();
             Arrays.sort(all);
             usualNanos = all.length == 0 ? 0 : all[(all.length - 1) / 2];
-            long crowded = peers.connected().stream().filter(Owners::isCrowded).count();
-            if (isCrowded(self) || 2 * crowded > all.length + 1) {
+            long crowded = peers.connected().stream().filter(Relief::isCrowded).count();
+            if (Relief.isCrowded(self) || 2 * crowded > all.length + 1) {
                 strainedUntil = now + STRAIN_NANOS;
             }
         }

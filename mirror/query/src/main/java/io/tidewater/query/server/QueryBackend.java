@@ -30,6 +30,7 @@ import io.tidewater.query.forward.PeerRuns;
 import io.tidewater.query.owner.Division;
 import io.tidewater.query.owner.OwnTenants;
 import io.tidewater.query.owner.Owners;
+import io.tidewater.query.owner.Relief;
 import io.tidewater.query.owner.ThisNode;
 import io.tidewater.query.plan.Translations;
 import io.tidewater.query.route.MaintainedAnswers;
@@ -66,7 +67,8 @@ public final class QueryBackend implements Backend, AutoCloseable {
             Supplier<ClusterStatus> status) {
         var maintained = new MaintainedAnswers(context, shapes, engine);
         CLibrary.expectThreads(Math.toIntExact(context.get(Settings.QUERY_MAX_CONNECTIONS)));
-        var router = new Router(context, engine, maintained, new Spreading(context, engine, peers));
+        var relief = new Relief(peers, context.environment()::nanoTime);
+        var router = new Router(context, engine, maintained, new Spreading(context, engine, peers, relief));
         var translations = new Translations(context.metrics());
         var division = new Division(context, () -> mirror.latest(Database.LIVE));
         var activity = new Activity(context, peers);
@@ -78,7 +80,7 @@ public final class QueryBackend implements Backend, AutoCloseable {
                 activity);
         asOwner = new ThisNode(context.self().name(), runs::answer, engine::queued, sessionThreads(), peers);
         asOwner.offer(peers, Spreading.SHARE, runs::answerShare);
-        var owners = new Owners(asOwner, peers, context.environment());
+        var owners = new Owners(asOwner, peers, relief, context.environment());
         ownTenants = new OwnTenants(context, asOwner, peers, owners, division, mirror::own);
         shared = new Shared(
                 context,

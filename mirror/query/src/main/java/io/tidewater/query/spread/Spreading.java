@@ -3,6 +3,7 @@ package io.tidewater.query.spread;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
+import com.google.common.collect.Maps;
 import io.micrometer.core.instrument.Counter;
 import io.tidewater.base.Environment;
 import io.tidewater.base.NodeContext;
@@ -17,6 +18,7 @@ import io.tidewater.pgsql.PgException;
 import io.tidewater.pgsql.SqlState;
 import io.tidewater.query.owner.OwnerReply;
 import io.tidewater.query.owner.OwnerReply.Declined;
+import io.tidewater.query.owner.Relief;
 import io.tidewater.query.plan.BoundQuery;
 import io.tidewater.query.plan.QueryPlan;
 import io.tidewater.query.plan.RunSizes;
@@ -68,6 +70,7 @@ public final class Spreading {
     final QueryEngine engine;
     final Environment environment;
     final Crew crew;
+    private final Relief relief;
     private final long leastRows;
     private final Counter spread;
     private final Counter parts;
@@ -80,7 +83,8 @@ public final class Spreading {
     /** By the plans' identity hashes. */
     private final Cache<Integer, Boolean> misjudged = recent();
 
-    public Spreading(NodeContext context, QueryEngine engine, QueryPeers peers) {
+    public Spreading(NodeContext context, QueryEngine engine, QueryPeers peers, Relief relief) {
+        this.relief = relief;
         this.engine = engine;
         environment = context.environment();
         crew = new Crew(context.self().name(), peers, environment::nanoTime);
@@ -201,7 +205,9 @@ public final class Spreading {
             if ((isDoubted && !mayOpenScans) || betterWhole.getIfPresent(new Runs(query)) != null) {
                 return Optional.empty();
             }
-            Map<String, QueryPeer> working = withPeers ? crew.working() : Map.of();
+            Map<String, QueryPeer> working = withPeers
+                    ? Map.copyOf(Maps.filterValues(crew.working(), peer -> !relief.isFarBehind(peer)))
+                    : Map.of();
             List<Round> rounds = Rounds.choose(plan, sizes, 1 + working.size(), leastRows);
             if (!rounds.isEmpty()
                     && !working.isEmpty()

@@ -42,10 +42,16 @@ class OwnTenantsTest {
         var config = ClusterConfig.generate(List.of(spec), Map.of("query.divide_tenants", "always"));
         var context = new NodeContext(config, spec, false, clock);
         var division = new Division(context, () -> mirror.latest(Database.LIVE));
-        tenants = new OwnTenants(context, self, peers, new Owners(self, peers, clock), division, ranks -> {
-            kept = ranks;
-            return lackingBytes;
-        });
+        tenants = new OwnTenants(
+                context,
+                self,
+                peers,
+                new Owners(self, peers, new Relief(peers, clock::nanoTime), clock),
+                division,
+                ranks -> {
+                    kept = ranks;
+                    return lackingBytes;
+                });
         self.takeShare(0);
         tenants.step(false);
     }

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.tidewater.base.Metrics;
 import io.tidewater.base.peer.QueryPeer;
 import io.tidewater.base.peer.QueryPeer.Health;
+import io.tidewater.base.peer.QueryPeers;
 import io.tidewater.base.peer.Standing;
 import io.tidewater.engine.admission.Delays;
 import io.tidewater.engine.result.HeldRows;
@@ -19,6 +20,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -38,7 +40,7 @@ class OwnersTest {
             IntStream.rangeClosed(1, 8).mapToObj(ScriptedPeer::new).toList();
     private final List<ScriptedPeer> others = nodes.subList(1, 8);
     private final ScriptedPeer last = nodes.getLast();
-    private final Owners owners = new Owners(nodes.getFirst(), ScriptedPeer.asPeers(others), clock);
+    private final Owners owners = ownersAmong(others);
     private final OwnerCalls calls = new OwnerCalls(owners, Duration.ofMillis(250), clock, new Metrics(clock));
     private final List<TenantHash> ofLast = ownedBy(last);
     private final List<Due> due = new ArrayList<>();
@@ -71,7 +73,7 @@ class OwnersTest {
     @Test
     void aMinuteAfterNodesHaveGoneTheOthersOwnWhatTheyDidBeforeThoseCame() {
         List<ScriptedPeer> present = new ArrayList<>(nodes.subList(1, 4));
-        var changing = new Owners(nodes.getFirst(), ScriptedPeer.asPeers(present), clock);
+        var changing = ownersAmong(present);
         List<QueryPeer> before = TENANTS.stream().map(changing::first).toList();
         present.addAll(nodes.subList(4, 8));
         assertThat(TENANTS.stream().map(changing::first).distinct()).hasSize(8);
@@ -120,7 +122,7 @@ class OwnersTest {
 
     @Test
     void aNodeThatJoinsTakesItsShareAndFewOtherTenantsMove() {
-        var seven = new Owners(nodes.getFirst(), ScriptedPeer.asPeers(nodes.subList(1, 7)), clock);
+        var seven = ownersAmong(nodes.subList(1, 7));
         assertThat(TENANTS.stream()
                         .filter(tenant -> !owners.first(tenant).equals(last))
                         .filter(tenant -> !owners.first(tenant).equals(seven.first(tenant))))
@@ -197,6 +199,39 @@ class OwnersTest {
                     }
                 }))
                 .isInstanceOf(CancellationException.class);
+    }
+
+    private Owners ownersAmong(List<ScriptedPeer> known) {
+        QueryPeers peers = ScriptedPeer.asPeers(known);
+        return new Owners(nodes.getFirst(), peers, new Relief(peers, clock::nanoTime), clock);
+    }
+
+    @Test
+    void anOwnerThatAloneKeepsAQueueGivesUpMoreAndMoreSmallTenantsAndGetsThemBackSlowly() {
+        TenantHash large =
+                ofLast.stream().filter(tenant -> tenant.step() < 16).findFirst().orElseThrow();
+        owners.noteWork(large, Duration.ofSeconds(1).toNanos());
+        crowd(others);
+        assertThat(keptByLastAfter(10)).isEqualTo(ofLast);
+        others.forEach(node -> node.standing = Standing.WHOLE);
+        crowd(List.of(last));
+        assertThat(keptByLastAfter(2)).as("a burst").isEqualTo(ofLast);
+        List<TenantHash> kept = keptByLastAfter(5);
+        assertThat(kept).hasSizeBetween(2000, 3000).contains(large);
+
+        last.standing = Standing.WHOLE;
+        List<TenantHash> later = keptByLastAfter(10);
+        assertThat(later).hasSizeBetween(kept.size() + 1, 4000);
+        assertThat(Set.copyOf(later).containsAll(kept)).isTrue();
+        assertThat(keptByLastAfter(30)).isEqualTo(ofLast);
+    }
+
+    private List<TenantHash> keptByLastAfter(int seconds) {
+        for (int i = 0; i < 10 * seconds; i++) {
+            clock.sleep(Duration.ofMillis(100));
+            var _ = owners.first(ofLast.getFirst());
+        }
+        return ownedBy(last);
     }
 
     private void crowd(List<ScriptedPeer> crowded) {
