@@ -20,7 +20,7 @@ Only the rows that say so were measured.
 | Estimates | What a row last cost in that form of query. | |
 | What is large | 250 ms, or 62 for a share, or 64 MB fetched. | **50 ms was worse, measured:** cold runs taught high costs, tenants of rank 2,000 to 20,000 queued on one niced core behind the compiler, and p99 was 251 and 372 ms where it had been 97 and 207. |
 | Refusing | Only while large queries wait for each other, by the pace of the last 2 s. A guess that no run has confirmed counts a quarter. | Refusing a lone query would turn a wrong guess into an error. |
-| The link | Small statements' fetches pass the queues, and have twice the room. Only two more large queries than places may wait for the store. | The client has 512 connections, which were never the limit. |
+| The link | Small statements' fetches pass the queues, and have twice the room. Only four large queries that have fetched 8 MB go on at once. | The client has 512 connections, which were never the limit. |
 
 ### Full pools
 

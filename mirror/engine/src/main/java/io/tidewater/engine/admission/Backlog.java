@@ -18,8 +18,8 @@ import java.util.function.Predicate;
  * <ul>
  *   <li>The least work left goes first, times the queries that its tenant has here, less a sixteenth of its age. All nodes that have shares of
  *       a query find about the same order.
- *   <li>The first query gets a place for each of its threads, and then the next. Only a few may wait for the store meanwhile.
- *   <li>While any must wait, one that cannot end before its time-out is refused.
+ *   <li>The first query gets a place for each of its threads, and then the next. Only a few of those that fetch much are under way at once.
+ *   <li>While any must wait for a place, one that cannot end before its time-out is refused.
  * </ul>
  */
 final class Backlog {
@@ -28,8 +28,10 @@ final class Backlog {
     /** Of one tenant's queries. With more, its wait would be too long. */
     private static final int MOST_COUNTED = 8;
 
-    /** More queries than places may be under way, to keep the link busy. Still more would only share it, and the heap. */
-    static final int SPARE_QUERIES = 2;
+    /** So many keep the link busy. More would only share it, and the heap. */
+    static final int MOST_FETCHERS = 4;
+
+    static final long FETCHER_BYTES = 8 << 20;
 
     /** A longer wait is not for bytes that are on their way. */
     static final long LONGEST_FETCH_NANOS = Duration.ofSeconds(1).toNanos();
@@ -40,6 +42,7 @@ final class Backlog {
     final class Entry {
         private final Tenant tenant;
         private final Effort effort;
+        private final LongSupplier fetchedBytes;
         private final long arrivalNanos;
         private final long deadlineNanos;
         private final List<Seat> seats = new ArrayList<>();
@@ -49,9 +52,10 @@ final class Backlog {
         private long fetchNanos;
         private volatile boolean isRefused;
 
-        private Entry(Tenant tenant, Effort effort, long arrivalNanos, long deadlineNanos) {
+        private Entry(Tenant tenant, Effort effort, LongSupplier fetchedBytes, long arrivalNanos, long deadlineNanos) {
             this.tenant = tenant;
             this.effort = effort;
+            this.fetchedBytes = fetchedBytes;
             this.arrivalNanos = arrivalNanos;
             this.deadlineNanos = deadlineNanos;
             seenUsedNanos = effort.usedNanos();
@@ -95,6 +99,7 @@ final class Backlog {
     private final List<Entry> entries = new ArrayList<>();
     private int places;
     private volatile int heldBack;
+    private boolean lacksPlaces;
     private long refused;
     private long usedNanos;
     private long usedAtTick;
@@ -116,8 +121,9 @@ final class Backlog {
         sizedNanos = tickNanos;
     }
 
-    synchronized Entry add(Tenant tenant, Effort effort, long arrivalNanos, long deadlineNanos) {
-        var entry = new Entry(tenant, effort, arrivalNanos, deadlineNanos);
+    synchronized Entry add(
+            Tenant tenant, Effort effort, LongSupplier fetchedBytes, long arrivalNanos, long deadlineNanos) {
+        var entry = new Entry(tenant, effort, fetchedBytes, arrivalNanos, deadlineNanos);
         entries.add(entry);
         sort();
         return entry;
@@ -127,13 +133,13 @@ final class Backlog {
         long now = clock.getAsLong();
         long passed = Math.max(1, now - tickNanos);
         entries.forEach(this::count);
-        double done = heldBack > 0 ? (double) (usedNanos - usedAtTick) / passed : places;
+        double done = lacksPlaces ? (double) (usedNanos - usedAtTick) / passed : places;
         pace += (done - pace) * passed / (passed + MEAN_NANOS);
         tickNanos = now;
         usedAtTick = usedNanos;
         sort();
         deal();
-        if (heldBack > 0 && entries.size() > 1) {
+        if (lacksPlaces && entries.size() > 1) {
             refuseHopeless(now);
         }
     }
@@ -190,21 +196,23 @@ final class Backlog {
     private void deal() {
         long now = clock.getAsLong();
         int free = places;
-        int queries = places + SPARE_QUERIES;
+        int fetchers = Math.max(MOST_FETCHERS, places);
         int waiting = 0;
         for (Entry entry : entries) {
+            boolean fetches = entry.fetchedBytes.getAsLong() >= FETCHER_BYTES;
             boolean isUnderWay = entry.fetching > 0 && now - entry.fetchNanos < LONGEST_FETCH_NANOS;
             for (Seat seat : entry.seats) {
                 if (!isBlocked.test(seat)) {
-                    boolean waits = !entry.isRefused && (queries <= 0 || free-- <= 0);
+                    boolean waits = !entry.isRefused && ((fetches && fetchers <= 0) || free-- <= 0);
                     holdBack(seat, waits);
                     waiting += waits ? 1 : 0;
                     isUnderWay = true;
                 }
             }
-            queries -= isUnderWay ? 1 : 0;
+            fetchers -= fetches && isUnderWay ? 1 : 0;
         }
         heldBack = waiting;
+        lacksPlaces = free < 0;
     }
 
     private void refuseHopeless(long now) {

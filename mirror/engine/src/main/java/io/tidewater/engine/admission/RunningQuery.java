@@ -387,7 +387,7 @@ public final class RunningQuery implements Cancellation {
             synchronized (this) {
                 bill.noteLarge();
                 if (entry == null && isAtWork && stage != Stage.STREAMING) {
-                    entry = joined().backlog.add(tenant, effort, arrivalNanos, deadlineNanos);
+                    entry = joined().backlog.add(tenant, effort, bill::fetchedBytes, arrivalNanos, deadlineNanos);
                 }
             }
         }

@@ -40,13 +40,14 @@ class BacklogTest {
         final List<Seat> seats;
         End end;
         long ended;
+        long fetchedBytes;
 
         Query(String tenant, long millis, long expectedMillis, long timeoutMillis) {
             nanos = millis * MILLI;
             deadline = now + timeoutMillis * MILLI;
             effort.expect(expectedMillis * MILLI, true);
             var asker = new Tenant("portal", Map.of("app.tenant", tenant));
-            entry = backlog.add(asker, effort, now, deadline);
+            entry = backlog.add(asker, effort, () -> fetchedBytes, now, deadline);
             seats = Stream.generate(() -> new Seat(asker, now)).limit(4).toList();
             seats.forEach(entry::add);
             open.add(this);
@@ -151,13 +152,17 @@ class BacklogTest {
     @Test
     void onlyAFewWaitForTheStoreAtOnceUnlessThatHangs() {
         keepMachineBusy();
-        for (int i = 0; i < 2 + Backlog.SPARE_QUERIES; i++) {
+        for (int i = 0; i < Backlog.MOST_FETCHERS; i++) {
             Query fetching = start("a", 100, NO_TIMEOUT);
+            fetching.fetchedBytes = Backlog.FETCHER_BYTES;
             fetching.entry.noteFetching(1);
             fetching.seats.forEach(fetching.entry::remove);
             open.remove(fetching);
         }
         Query last = start("a", 500, NO_TIMEOUT);
+        assertThat(last.placed()).as("while it finds all in the caches").isEqualTo(2);
+        last.fetchedBytes = Backlog.FETCHER_BYTES;
+        pass(10);
         assertThat(last.placed()).isZero();
         pass(Backlog.LONGEST_FETCH_NANOS / MILLI);
         assertThat(last.placed()).isEqualTo(2);
