@@ -88,7 +88,7 @@ final class Prefetcher {
         if (fetched < Math.min(end, index + window / 2)
                 && storage.canReadAhead()
                 && place.fetched().compareAndSet(fetched, end)) {
-            fetch(place.groups().subList(Math.max(fetched, index), end));
+            fetch(place.groups().subList(Math.max(fetched, index), end), wanted.ahead());
             if (end == place.groups().size()) {
                 scoutAfter(place.slice());
             }
@@ -119,8 +119,8 @@ final class Prefetcher {
         return Math.clamp(Math.min(MIN_GROUPS_AHEAD + 4L * wanted.taken(), room), MIN_GROUPS_AHEAD, MAX_GROUPS_AHEAD);
     }
 
-    private void fetch(List<Group> groups) {
-        view.readAhead(groups, wanted.ahead(), wanted.oftenPasses());
+    private void fetch(List<Group> groups, List<Column> columns) {
+        view.readAhead(groups, columns, wanted.oftenPasses());
     }
 
     /** Goes on until a window of cold groups is on its way, however many files those lie in. Each would otherwise cost a wait. */
@@ -138,7 +138,11 @@ final class Prefetcher {
             while (slicesScouted < end && (slicesScouted < least || groupsAhead < window()) && storage.canReadAhead()) {
                 int slice = slicesScouted++;
                 scouted.add(new Scouted(
-                        slice, scout(slice, Math.max(window() / MIN_SLICES_AHEAD, window() - groupsAhead))));
+                        slice,
+                        scout(
+                                slice,
+                                aheadIn(slice, reached),
+                                Math.max(window() / MIN_SLICES_AHEAD, window() - groupsAhead))));
                 groupsAhead += scouted.getLast().groups;
             }
         } finally {
@@ -146,8 +150,15 @@ final class Prefetcher {
         }
     }
 
+    /** Old files may have only the replaced rows of keys that are found in recent ones. */
+    private List<Column> aheadIn(int slice, int reached) {
+        return reached >= 0 && view.isRecent(listing.part(reached)) && !view.isRecent(listing.part(slice))
+                ? wanted.filtered()
+                : wanted.ahead();
+    }
+
     /** Starts to fetch at most so many of the slice's cold groups, and returns their number. */
-    private int scout(int slice, int most) {
+    private int scout(int slice, List<Column> columns, int most) {
         CachedFile file = view.file(listing.part(slice));
         if (!listing.mayMatch(slice) || file.isHeldWhole()) {
             return 0;
@@ -156,16 +167,15 @@ final class Prefetcher {
         if (!file.isOpen()) {
             int first = Math.min(most, GROUPS_AFTER_OPENING);
             storage.readAhead(
-                    () -> fetch(listing.groups(slice).stream().limit(first).toList()));
+                    () -> fetch(listing.groups(slice).stream().limit(first).toList(), columns));
             return GROUPS_PER_OPENING;
         }
-        List<Column> columns = wanted.ahead();
         List<Group> cold = listing.groups(slice).stream()
                 .filter(group -> !group.isAtHand(columns)
                         || (wanted.oftenPasses() && !group.isAtHand(view.lackingForMask(group))))
                 .limit(most)
                 .toList();
-        fetch(cold);
+        fetch(cold, columns);
         return cold.size();
     }
 }

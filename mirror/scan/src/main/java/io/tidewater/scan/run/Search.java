@@ -28,6 +28,9 @@ final class Search {
     /** A scan that reads more groups than this has its needs noted. */
     private static final int BROAD = 4;
 
+    /** So few keys lie in few of the groups that would be prepared for them. */
+    private static final int FEW_KEYS = 1024;
+
     private final TableView view;
     private final Walk walk;
     private final List<Sieve> sieves;
@@ -146,6 +149,9 @@ final class Search {
             return;
         }
         filtered.add(group.part());
+        if (key != null && key.values().listed() <= FEW_KEYS) {
+            return;
+        }
         if (passed > 0) {
             masked.add(group.part());
         }

@@ -1,7 +1,9 @@
 package io.tidewater.scan.run;
 
+import io.tidewater.scan.split.Estimates;
 import io.tidewater.scan.split.Predicate;
 import io.tidewater.scan.split.Split;
+import io.tidewater.table.parquet.ParquetWriter;
 import io.tidewater.table.schema.Column;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -17,6 +19,10 @@ final class Wanted {
 
     private final List<Column> filtered;
     private final List<Column> all;
+
+    /** Whether it asks for so few keys that hardly any group has one, however many in a row have had. */
+    private final boolean findsLittle;
+
     private final AtomicInteger taken = new AtomicInteger();
 
     // Each group takes one away, and adds a request's worth if it has rows that pass, or that are found.
@@ -24,6 +30,8 @@ final class Wanted {
     private final AtomicInteger found = new AtomicInteger(GROUPS_PER_REQUEST);
 
     Wanted(Split split) {
+        findsLittle =
+                (long) Estimates.keysAskedFor(split) * GROUPS_PER_REQUEST * ParquetWriter.ROW_GROUP_ROWS < split.rows();
         filtered = split.filter()
                 .conditions()
                 .map(Predicate.OnColumn::column)
@@ -43,11 +51,11 @@ final class Wanted {
     }
 
     List<Column> ahead() {
-        return found.get() > 0 ? all : filtered;
+        return found.get() > 0 && !findsLittle ? all : filtered;
     }
 
     boolean oftenPasses() {
-        return passed.get() > 0;
+        return passed.get() > 0 && !findsLittle;
     }
 
     int taken() {

@@ -1,7 +1,9 @@
 package io.tidewater.scan.view;
 
+import com.google.common.collect.Comparators;
 import io.tidewater.scan.cache.BoundedCache.Slot;
 import io.tidewater.scan.cache.BoundedCache.Weighed;
+import io.tidewater.scan.column.ValueSet;
 import io.tidewater.scan.column.Verdict;
 import io.tidewater.scan.split.Predicate;
 import io.tidewater.table.parquet.ByteSource;
@@ -11,10 +13,10 @@ import io.tidewater.table.schema.Column;
 import io.tidewater.table.schema.Value;
 import io.tidewater.table.schema.ValueOrder;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicReferenceArray;
-import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,8 +30,8 @@ final class FileGroups implements Weighed {
     private final FileIndex.Packed index;
     private final Column key;
 
-    /** The least and the greatest value of that column in each group. */
-    private final List<@Nullable Value> bounds = new ArrayList<>();
+    /** The least and the greatest value of that column in each group. Empty unless all are known, and rise. */
+    private final List<Value> bounds = new ArrayList<>();
 
     private final AtomicReferenceArray<@Nullable Slot<CachedGroup>> slots;
 
@@ -39,9 +41,12 @@ final class FileGroups implements Weighed {
         this.key = key;
         index = new FileIndex.Packed(file.description(), source, group -> {
             ColumnStats stats = group.stats(key);
-            bounds.add(stats.min());
-            bounds.add(stats.max());
+            Stream.of(stats.min(), stats.max()).filter(Objects::nonNull).forEach(bounds::add);
         });
+        ValueOrder order = ValueOrder.of(key.type());
+        if (bounds.size() < 2 * index.size() || order == ValueOrder.FLOATS || !Comparators.isInOrder(bounds, order)) {
+            bounds.clear();
+        }
         slots = new AtomicReferenceArray<>(index.size());
     }
 
@@ -66,30 +71,33 @@ final class FileGroups implements Weighed {
     }
 
     /** The places of at least those in which the filter's conditions on the key can hold. */
-    int[] sift(Predicate filter) {
-        int[] kept = IntStream.range(0, size()).toArray();
-        int count = kept.length;
+    List<Integer> sift(Predicate filter) {
+        List<ValueSet> sets = new ArrayList<>(2);
         for (Predicate term : filter instanceof Predicate.All all ? all.terms() : List.of(filter)) {
-            if (term instanceof Predicate.Within within
-                    && within.column().id() == key.id()
-                    && within.column().type().equals(key.type())
-                    && ValueOrder.of(key.type()) != ValueOrder.FLOATS) {
-                count = sift(within, kept, count);
+            if (term instanceof Predicate.Within(Column column, ValueSet values)
+                    && column.id() == key.id()
+                    && column.type().equals(key.type())
+                    && !bounds.isEmpty()) {
+                sets.add(values);
             }
         }
-        return Arrays.copyOf(kept, count);
+        List<Integer> places = new ArrayList<>();
+        sift(sets, 0, size(), places);
+        return places;
     }
 
-    private int sift(Predicate.Within term, int[] places, int count) {
-        int kept = 0;
-        for (int i = 0; i < count; i++) {
-            Value min = bounds.get(2 * places[i]);
-            Value max = bounds.get(2 * places[i] + 1);
-            if (min == null || max == null || term.values().covers(min, max) != Verdict.NONE) {
-                places[kept++] = places[i];
+    private void sift(List<ValueSet> sets, int from, int to, List<Integer> places) {
+        for (ValueSet set : sets) {
+            if (set.covers(bounds.get(2 * from), bounds.get(2 * to - 1)) == Verdict.NONE) {
+                return;
             }
         }
-        return kept;
+        if (to - from == 1) {
+            places.add(from);
+        } else {
+            sift(sets, from, (from + to) >>> 1, places);
+            sift(sets, (from + to) >>> 1, to, places);
+        }
     }
 
     @Override

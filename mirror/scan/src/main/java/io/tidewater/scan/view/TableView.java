@@ -1,7 +1,6 @@
 package io.tidewater.scan.view;
 
 import com.google.common.collect.Lists;
-import com.google.common.primitives.Ints;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.tidewater.scan.cache.BoundedCache.Slot;
 import io.tidewater.scan.cache.FileBytes;
@@ -108,7 +107,7 @@ public final class TableView {
 
     /** A feed may have its key under another column. */
     private static List<Integer> sift(FileGroups all, Part part, Predicate filter) {
-        return Ints.asList(all.sift(part instanceof Part.Feed ? Predicate.All.TRUE : filter));
+        return all.sift(part instanceof Part.Feed ? Predicate.All.TRUE : filter);
     }
 
     public Group group(Part part, int index) {
