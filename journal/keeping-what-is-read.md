@@ -57,9 +57,27 @@ Its heirs used to wait a minute before they fetched more. After a second they no
 
 Nodes now count their fetched bytes by kind. On the model of one in 256, with analysts, two thirds were the tables' files, a quarter pages that were kept, 7% misses and 1% changes.
 
+With a cache of 45% of that model, learning gained nothing: misses were 21 MB/s with it and 18 without, in one run of 40 s each. The model's largest tenant has a third of its bytes, and fits neither way.
+
+### At full size
+
+One run, in which a node kept 17.4 GB. These are MB/s of four nodes over 65 s, at 2,500 and then 5,000 queries a second.
+
+| changes | the tables' files | pages, ahead | pages, missed | directories |
+|---|---|---|---|---|
+| 10 to 12 | 12 to 14 | 6 to 12 | 22 to 31 | 0 to 3 |
+
+Every node fetched all new runs of the index of tracking codes, about 4 MB/s (computed), though each search waits for its 26 GB of old ones. Such an index is no longer kept ahead. The store's client fell from 10 to 14% of the samples to 4.7%, at 10,000 queries a second.
+
 ## A small tenant's scans
 
 On that model, with 14 runs of each parent and 21 of line items, `scan` had 31% of a node's samples. The largest single costs were reading from the kernel's cache (4.3%), the deletes (3.0%), the tail's filter (2.9%) and finding pages in all runs (1.4%).
 "Opening scans" had 12%, of which 10 were reading parents' rows. So the number of runs is not what costs.
+
+At 2M rows `scan` has 16%, and only reading from the kernel's cache has over 0.5%. Nothing was gained there.
+
+At full size the deletes' sieves had 5.5% and the tail's filters 3.4%, about 50 and 30 ns for each parent. Their loops had no branches, but were so long that few cache misses overlapped. Each now gathers its words first.
+In a loop of its own over 800 MB of sieves, that took a look from 38 to 58 ns down to 22 to 31. Gathering file by file took 14 for large tenants, but 45 for small ones. The tail's was not timed.
+Skipping pages with nothing hidden would only flatter a fresh index: after a day of amendments nearly every page has such a row.
 
 For `tenant = 5 OR is_public`, the second statement at a position now finds the public rows, up to 1 MB, and later ones filter those.

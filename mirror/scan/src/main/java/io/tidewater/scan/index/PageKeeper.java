@@ -250,10 +250,9 @@ public final class PageKeeper {
         for (TableState table : version.values()) {
             for (TableIndex index : table.indexes().values()) {
                 boolean sortedByTenant = index.definition().byTenant();
+                boolean isWanted = sortedByTenant ? hasBuckets : tablesInUse.contains(table.id()) && mayFit(index);
                 for (IndexRun run : index.runs().values()) {
-                    if (run.packed()
-                            && !run.parts().isEmpty()
-                            && (sortedByTenant ? hasBuckets : tablesInUse.contains(table.id()))) {
+                    if (isWanted && run.packed() && !run.parts().isEmpty()) {
                         StoredRun stored = runs.apply(table.id(), run);
                         List<StoredPart> parts = sortedByTenant ? stored.linkParts() : stored.parts();
                         others.add(new Whole(
@@ -277,6 +276,11 @@ public final class PageKeeper {
             }
         }
         return new Stock(byTenant, whole);
+    }
+
+    /** Otherwise each search waits for its large runs anyway, and every node would fetch all new ones for nothing. */
+    private boolean mayFit(TableIndex index) {
+        return index.runs().values().stream().mapToLong(IndexRun::bytes).sum() <= plannedBytes();
     }
 
     private static void addCandidates(SortedParts parts, IndexUse use, BucketRanks ranks, List<Candidate> candidates) {

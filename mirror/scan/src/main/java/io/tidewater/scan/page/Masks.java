@@ -61,7 +61,9 @@ final class Masks {
 
         int[] found = buffers.found;
         int suspects = 0;
-        for (int i = 0, all = window.findRewritten(stretches.codes, stretches.size(), found); i < all; i++) {
+        for (int i = 0, all = window.findRewritten(stretches.codes, stretches.size(), buffers.numbers, found);
+                i < all;
+                i++) {
             int first = starts[found[i]];
             int piece = wanted == Rows.LIVE ? block.pieceOf(buffers.rows[first]) : TailWindow.OF_FILE;
             int end = window.mayReplace(stretches.codes[found[i]], piece) ? starts[found[i] + 1] : first;

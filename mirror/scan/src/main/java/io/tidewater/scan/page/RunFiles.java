@@ -18,7 +18,7 @@ public final class RunFiles {
     /** Each is set before its sieve. */
     private final Mask[] stored;
 
-    /** Of each file's stored and recent deletes together. Filled without a lock, since two threads make the same. */
+    /** Of each file's stored and recent deletes together. Each is set once. */
     private final AtomicReferenceArray<MaskSieve> sieves;
 
     RunFiles(Part.@Nullable Target[] files) {
@@ -31,7 +31,7 @@ public final class RunFiles {
         for (int place = 0; place < files.length; place++) {
             Part.Target file = files[place];
             if (file != null && sieves.get(place) == null && view.hasDeletesAtHand(file)) {
-                var _ = load(view, place);
+                load(view, place);
             }
         }
     }
@@ -50,13 +50,23 @@ public final class RunFiles {
         Stretches stretches = buffers.stretches;
         int[] suspects = buffers.found;
         int listed = 0;
-        // No branch depends on a sieve's words, so their cache misses overlap.
-        for (int i = 0; i < stretches.size(); i++) {
-            int place = (int) stretches.codes[i];
-            MaskSieve sieve = sieves.get(place);
-            sieve = sieve != null || files[place] == null ? sieve : loadAmong(view, stretches, i);
+        long[] words = buffers.numbers;
+        long[] places = stretches.codes;
+        long[] fileRows = stretches.fileRows;
+        int size = stretches.size();
+        for (int i = 0; i < size; i++) {
+            if (sieves.get((int) places[i]) == null && files[(int) places[i]] != null) {
+                loadAmong(view, stretches, i);
+            }
+        }
+        for (int i = 0; i < size; i++) {
+            MaskSieve sieve = sieves.getPlain((int) places[i]);
+            words[i] = sieve == null ? 0 : sieve.wordOf((int) fileRows[i]);
+        }
+        for (int i = 0; i < size; i++) {
+            MaskSieve sieve = sieves.getPlain((int) places[i]);
             suspects[listed] = i;
-            listed += sieve == null ? 1 : sieve.chanceOf((int) stretches.fileRows[i], stretches.length(i));
+            listed += sieve == null ? 1 : sieve.chanceOf(words[i], (int) fileRows[i], stretches.length(i));
         }
         for (int i = 0; noted != null && i < stretches.size(); i++) {
             Part.Target file = files[(int) stretches.codes[i]];
@@ -98,7 +108,7 @@ public final class RunFiles {
     }
 
     /** If the file's deletes are cold, those of the block's other files are fetched beside them. */
-    private MaskSieve loadAmong(TableView view, Stretches stretches, int from) {
+    private void loadAmong(TableView view, Stretches stretches, int from) {
         int place = (int) stretches.codes[from];
         if (!view.hasDeletesAtHand(Objects.requireNonNull(files[place]))) {
             Arrays.stream(stretches.codes, from, stretches.size())
@@ -108,15 +118,14 @@ public final class RunFiles {
                     .filter(Objects::nonNull)
                     .forEach(view::readDeletesAhead);
         }
-        return load(view, place);
+        load(view, place);
     }
 
-    private MaskSieve load(TableView view, int place) {
+    private void load(TableView view, int place) {
         Part.Target file = Objects.requireNonNull(files[place]);
         Mask mask = view.storedDeletes(file);
         MaskSieve sieve = mask.sieveWith(file.deletes().recent());
         stored[place] = mask;
-        sieves.set(place, sieve);
-        return sieve;
+        sieves.compareAndSet(place, null, sieve);
     }
 }

@@ -72,15 +72,33 @@ final class Chains {
         HEAD.setRelease(heads, bucket, size);
     }
 
+    /**
+     * Sets the lowest bit of {@code found} for those of the first so many codes that it may have.
+     *
+     * @param words room for the filter's, which are gathered first so that more cache misses overlap
+     */
+    void sift(long[] codes, int count, long[] words, int[] found) {
+        for (int i = 0; i < count; i++) {
+            words[i] = wordOf(Codes.hash(codes[i]));
+        }
+        for (int i = 0; i < count; i++) {
+            found[i] |= chanceOf(words[i], Codes.hash(codes[i]));
+        }
+    }
+
+    private long wordOf(long hash) {
+        return filter[(int) (hash >>> filterShift)];
+    }
+
     /** One if it may have the hash, and otherwise zero. */
-    int chanceOf(long hash) {
-        long lacking = ~filter[(int) (hash >>> filterShift)] & bits(hash);
+    private static int chanceOf(long word, long hash) {
+        long lacking = ~word & bits(hash);
         return 1 - (int) ((lacking | -lacking) >>> 63);
     }
 
     /** The newest entry that may have the hash, or {@link #END}. */
     int first(long hash) {
-        return chanceOf(hash) == 1 ? matching((int) HEAD.getAcquire(heads, bucket(hash)), hash) : END;
+        return chanceOf(wordOf(hash), hash) == 1 ? matching((int) HEAD.getAcquire(heads, bucket(hash)), hash) : END;
     }
 
     boolean hasAtLeast(int count, long hash) {

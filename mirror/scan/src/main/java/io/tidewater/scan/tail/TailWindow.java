@@ -66,14 +66,13 @@ public final class TailWindow {
 
     /**
      * Lists the places of those of the first so many codes that a rewrite may have in its first key column, and returns their number.
-     * Its loops have no branches, so that their cache misses overlap.
+     *
+     * @param room for as many numbers
      */
-    public int findRewritten(long[] codes, int count, int[] found) {
+    public int findRewritten(long[] codes, int count, long[] room, int[] found) {
         Arrays.fill(found, 0, count, 0);
         for (Chains table : rewrittenFirstColumns) {
-            for (int i = 0; i < count; i++) {
-                found[i] |= table.chanceOf(Codes.hash(codes[i]));
-            }
+            table.sift(codes, count, room, found);
         }
         int listed = 0;
         for (int i = 0; i < count; i++) {

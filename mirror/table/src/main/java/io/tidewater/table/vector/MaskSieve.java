@@ -44,15 +44,20 @@ public final class MaskSieve {
 
     /** False only if the mask hides none of so many rows from one on. */
     public boolean mayHide(int first, int length) {
-        return chanceOf(first, length) == 1;
+        return chanceOf(wordOf(first), first, length) == 1;
     }
 
-    /** The same as one or zero. */
-    public int chanceOf(int first, int length) {
+    /** The word with a row's bit. A loop that only gathers these has twice as many cache misses under way as one that tests them. */
+    public long wordOf(int row) {
+        return words[Math.min(row >>> shift >>> 6, words.length - 1)];
+    }
+
+    /** {@link #mayHide} as one or zero, given the first row's word. */
+    public int chanceOf(long word, int first, int length) {
         int from = first >>> shift;
         int to = (first + length - 1) >>> shift;
         if (from >>> 6 == to >>> 6) {
-            long hit = words[Math.min(from >>> 6, words.length - 1)] & (-1L << from) & (-1L >>> ~to);
+            long hit = word & (-1L << from) & (-1L >>> ~to);
             return (int) ((hit | -hit) >>> 63);
         }
         int end = (int) Math.min(to + 1L, (long) Long.SIZE * words.length);
