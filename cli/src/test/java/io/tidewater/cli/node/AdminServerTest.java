@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.io.Closer;
 import com.sun.net.httpserver.HttpServer;
+import io.tidewater.base.AdminClient;
 import io.tidewater.base.ClusterConfig;
 import io.tidewater.base.Environment;
 import io.tidewater.base.NodeContext;
@@ -59,8 +60,28 @@ class AdminServerTest {
         }
     }
 
+    @Test
+    void aNodeOfTheOriginalBucketCountsForNothingOnACopy(@TempDir Path directory) {
+        var original = ClusterConfig.generate(
+                TestNodes.onLoopback(Role.QUERY, 1, directory), Map.of("store.url", "s3://mirror/a"));
+        HttpServer server = listen(original);
+        try {
+            var same = new AdminClient(original.withSettings(Map.of("store.url", "s3://mirror/a/")));
+            var copy = new AdminClient(original.withSettings(Map.of("store.url", "s3://mirror/drill")));
+            assertThat(same.ask(original.nodes().getFirst()).join().up()).isTrue();
+            assertThat(same.askJoined(original.nodes())).isPresent();
+            assertThat(copy.ask(original.nodes().getFirst()).join().up()).isFalse();
+            assertThat(copy.askJoined(original.nodes())).isEmpty();
+        } finally {
+            server.stop(0);
+        }
+    }
+
     private static HttpServer listen(Path directory) {
-        var config = ClusterConfig.generate(TestNodes.onLoopback(Role.STORE, 1, directory), Map.of());
+        return listen(ClusterConfig.generate(TestNodes.onLoopback(Role.STORE, 1, directory), Map.of()));
+    }
+
+    private static HttpServer listen(ClusterConfig config) {
         var context = new NodeContext(config, config.nodes().getFirst(), false, Environment.SYSTEM);
         return new AdminServer(
                         context,
