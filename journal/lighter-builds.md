@@ -3,7 +3,7 @@
 **Problem.** At 20 billion rows the first indexes took 14.5 minutes on twelve nodes that were 54% idle, and the aim is 4. They waited for [a store that took 700 MB/s](portal-at-full-size.md#before-the-traffic).
 The query nodes' disks hold 160 GB of the 295.
 
-All figures here are single runs on three cores of a shared machine.
+They now take [8.4 minutes](#at-the-full-size). All other figures here are single runs on three cores of a shared machine.
 
 ## Where the bytes were
 
@@ -69,7 +69,22 @@ A committer and a standby with the limits of 640 MB of heap built all three inde
 | Before | 22 | 99 | 64 |
 | With lookups and these three, which were not timed apart | 22 | **65** | 61 |
 
-A build takes 520 ns of CPU for a line item here, in a flat profile: copying columns is a quarter. The last run at full size used 1,500 ns of its machines for each row, which alone is 5 minutes of 96 cores. So we expect 6 to 7 minutes, and not 4.
+A build takes 520 ns of CPU for a line item here, in a flat profile: copying columns is a quarter. The last run at full size used 1,500 ns of its machines for each row, which alone is 5 minutes of 96 cores. So we expected 6 to 7 minutes, and not 4.
+
+## At the full size
+
+One run of `kestrel:20B:7`, with all of these changes. Times are from the start of the training, to within 22 s.
+
+| | covered after, s | GB | runs |
+|---|---|---|---|
+| Shipments | 110 | 22 | 13 |
+| Invoices | 132 | 24 | 13 |
+| Tracking codes, asked for at about 260 s | 460 | **26**, from 14 | 1, once merged |
+| Line items | **503**, from 863 | **162**, from 235 | 39, and soon 22 |
+
+**What stands in the way of 4 minutes.** The first runs came only after about 80 s. Line items took two waves of about 150 s, in which the nodes ended over a minute apart. The last tenth took another 64 s, and the last 5% was one share.
+In two nodes' profiles, merging took 32% of the samples, packing 17%, reading 15%, the collector 6% and the store's client 5%. Copying columns is a quarter, across those.
+Why the index of tracking codes grew was not looked into. At 33 bytes a row it seems to hold all columns.
 
 ## Runs under traffic
 
