@@ -17,7 +17,7 @@ class StoreIT {
     @Test
     void nodesComeAndGoUnderTrafficWithEveryPortEncrypted(@TempDir Path dir) throws Exception {
         String options =
-                "--source-nodes 1 --apply-nodes 1 --query-nodes 1 --store-latency none --set tls.cluster=always";
+                "--store-nodes 3 --source-nodes 1 --apply-nodes 1 --query-nodes 1 --store-latency none --set tls.cluster=always";
         try (var cluster = TestCluster.up(dir, options.split(" ", -1));
                 Connection source = cluster.source()) {
             TestCluster.update(source, "CREATE TABLE t (id int PRIMARY KEY)");
