@@ -14,6 +14,8 @@ public enum HeapShare {
     RESULT_CACHE(4),
     /** What the cache outside the heap keeps on it. */
     PIECE_HANDLES(4),
+    /** The long arrays that runs in Java borrow in turn. */
+    LENT_ARRAYS(3),
     ICEBERG_VERSIONS(3),
     ICEBERG_FOOTERS(0.5),
     REGULAR_EXPRESSIONS(1),

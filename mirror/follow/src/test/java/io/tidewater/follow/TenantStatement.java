@@ -14,6 +14,7 @@ import io.tidewater.scan.Cancellation;
 import io.tidewater.scan.Scan;
 import io.tidewater.scan.ScanRequest;
 import io.tidewater.scan.run.SplitRunner;
+import io.tidewater.scan.share.ScanSizes;
 import io.tidewater.scan.snapshot.Snapshot;
 import io.tidewater.table.filter.Filter;
 import io.tidewater.table.filter.SemiJoin;
@@ -98,6 +99,8 @@ record TenantStatement(Snapshot snapshot, List<ScanRequest> requests, List<Expec
 
     /** Returns for each scan its table, and what it was read through. */
     List<String> check() {
+        // Spreading asks this of any statement first.
+        snapshot.sizes(requests, Cancellation.NONE).ifPresent(ScanSizes::isTenantKept);
         List<Scan> scans = snapshot.scan(requests, Cancellation.NONE);
         List<String> ways = new ArrayList<>();
         for (int i = 0; i < scans.size(); i++) {

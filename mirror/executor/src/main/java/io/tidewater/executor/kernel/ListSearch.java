@@ -21,6 +21,8 @@ public final class ListSearch {
     /** With no more rows or candidates than this, each row is compared with each candidate. */
     private static final int FEW = 8;
 
+    private static final int FEW_STRINGS = 2;
+
     private final Vector candidates;
     private final boolean hasNull;
     private KeyTable.@Nullable Finder finder;
@@ -48,7 +50,8 @@ public final class ListSearch {
         Work.step(values.size());
         if (values instanceof ByteValues texts && texts.hasFewEntries()) {
             return Selections.without(texts.rowsWith(select(texts.entries())), texts.nulls());
-        } else if (finder != null || Math.min(values.size(), candidates.size()) > FEW) {
+        } else if (finder != null
+                || (values.size() > FEW && candidates.size() > (values instanceof ByteValues ? FEW_STRINGS : FEW))) {
             return lookedUp(values);
         }
         Work.step(candidates.size());

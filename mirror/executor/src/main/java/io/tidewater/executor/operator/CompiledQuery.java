@@ -55,8 +55,8 @@ public final class CompiledQuery {
     private final Supplier<List<Streams.Candidate>> streamable;
 
     /** @param given stands in the query for the rows that each run is given, if it is given any */
-    private CompiledQuery(Plan.Select query, List<ScanPlan> scans, @Nullable Plan given) {
-        var compiler = new PlanCompiler(query, scans);
+    private CompiledQuery(Plan.Select query, List<ScanPlan> scans, @Nullable Plan given, @Nullable StepCounts counts) {
+        var compiler = new PlanCompiler(query, scans, counts);
         if (given != null) {
             compiler.replace(given, Operator.OUTER_ROWS);
         }
@@ -73,7 +73,12 @@ public final class CompiledQuery {
 
     /** @throws NotCompilable if it has a part that only DuckDB can run */
     public static CompiledQuery of(Translation translation) {
-        return of(translation.narrowed(), translation.scans(), null);
+        return of(translation, null);
+    }
+
+    /** The same, whose steps count what they do. */
+    public static CompiledQuery of(Translation translation, @Nullable StepCounts counts) {
+        return of(translation.narrowed(), translation.scans(), null, counts);
     }
 
     /**
@@ -87,12 +92,13 @@ public final class CompiledQuery {
         for (Plan.Select select : steps.selects()) {
             query = select.reading(query);
         }
-        return of((Plan.Select) query, List.of(), given);
+        return of((Plan.Select) query, List.of(), given, null);
     }
 
-    private static CompiledQuery of(Plan.Select query, List<ScanPlan> scans, @Nullable Plan given) {
+    private static CompiledQuery of(
+            Plan.Select query, List<ScanPlan> scans, @Nullable Plan given, @Nullable StepCounts counts) {
         try {
-            return new CompiledQuery(query, scans, given);
+            return new CompiledQuery(query, scans, given, counts);
         } catch (StackOverflowError _) {
             throw PlanCompiler.tooDeep();
         }

@@ -61,6 +61,7 @@ final class JoinCompiler {
     }
 
     private Operator compile(Plan from, List<Expr> where, boolean correlated, Need need) {
+        var counted = compiler.counting();
         flatten(from);
         conditions.addAll(where);
         // As in PostgreSQL, which tests the cheaper ones first.
@@ -98,19 +99,26 @@ final class JoinCompiler {
                 .filter(i -> facts.of(items.get(i)).has(Trait.RECURSION))
                 .findFirst()
                 .orElse(0);
-        return new InnerJoins(
-                compiler.formulas(gates),
-                inputs,
-                joining,
-                driver,
-                numbers,
-                need == Need.ROW_OF_EACH_OWNER ? owning : 0);
+        return counted.apply(
+                inputs.size() == 1 ? "Filter" : need == Need.ROW_OF_EACH_OWNER ? "Semi join" : "Join",
+                new InnerJoins(
+                        compiler.formulas(gates),
+                        inputs,
+                        joining,
+                        driver,
+                        numbers,
+                        need == Need.ROW_OF_EACH_OWNER ? owning : 0));
     }
 
-    private static Operator filtered(Operator rows, List<Formula> filter) {
+    /** @param conditions may lose some while the input is compiled */
+    private Operator filtered(Supplier<Operator> input, List<Expr> conditions) {
+        var counted = compiler.counting();
+        Operator rows = input.get();
+        List<Formula> filter = compiler.formulas(conditions);
         return filter.isEmpty()
                 ? rows
-                : (run, outer, prefix) -> Formula.filter(filter, rows.run(run, outer, prefix), run);
+                : counted.apply(
+                        "Filter", (run, outer, prefix) -> Formula.filter(filter, rows.run(run, outer, prefix), run));
     }
 
     private void flatten(Plan from) {
@@ -177,20 +185,19 @@ final class JoinCompiler {
     /** @param filter the conditions on it alone */
     private InnerJoins.Item input(Plan item, long bit, List<Expr> filter) {
         if (item.equals(Plan.Values.ONE_ROW)) {
-            return new InnerJoins.Plain(
-                    filtered(bit == owning ? Operator.OUTER_ROWS : Operator.ONE_ROW, compiler.formulas(filter)));
+            return new InnerJoins.Plain(filtered(() -> bit == owning ? Operator.OUTER_ROWS : Operator.ONE_ROW, filter));
         }
         PlanFacts.Facts of = facts.of(item);
         Supplier<Operator> rows = () ->
                 item instanceof Plan.Join join ? paddingJoin(join, filter, of.isCorrelated()) : compiler.step(item);
         if (bit == owning) {
-            return new InnerJoins.Plain(filtered(rows.get(), compiler.formulas(filter)));
+            return new InnerJoins.Plain(filtered(rows, filter));
         } else if (of.isCorrelated()) {
             Correlated lateral = compiler.correlated(of.outer(), mayShare(item, filter), rows);
             return new InnerJoins.Lateral(lateral, inputsOf(of.outer()), compiler.formulas(filter));
         }
         PlanFacts.Facts ofFilter = facts.of(filter);
-        Operator all = compiler.side(() -> filtered(rows.get(), compiler.formulas(filter)));
+        Operator all = compiler.side(() -> filtered(rows, filter));
         boolean reusable = ofFilter.rounds().isEmpty() && !ofFilter.has(Trait.VOLATILE);
         return new InnerJoins.Plain(reusable ? compiler.reusing(all, of) : all);
     }
@@ -203,6 +210,7 @@ final class JoinCompiler {
 
     /** Takes from {@code filter} the conditions that it tests itself. */
     private Operator paddingJoin(Plan.Join join, List<Expr> filter, boolean correlated) {
+        var counted = compiler.counting();
         Plan kept = join.keepsLeft() ? join.left() : join.right();
         Plan padded = join.keepsLeft() ? join.right() : join.left();
         boolean full = join.type() == JoinType.FULL;
@@ -233,8 +241,10 @@ final class JoinCompiler {
                             .toList(),
                     full);
         }
-        return new PaddingJoin(
-                left, compiler.used().of(kept), right, compiler.used().of(padded));
+        return counted.apply(
+                full ? "Full join" : "Left join",
+                new PaddingJoin(
+                        left, compiler.used().of(kept), right, compiler.used().of(padded)));
     }
 
     /** Removes and returns the conditions that read nothing but one side. */

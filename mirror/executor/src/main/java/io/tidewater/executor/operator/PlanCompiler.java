@@ -41,10 +41,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.BiFunction;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Turns one query's steps into operators. The rows of a step have owners exactly if it is correlated. */
 final class PlanCompiler {
@@ -56,6 +58,7 @@ final class PlanCompiler {
 
     private final Plan.Select whole;
     private final List<ScanPlan> scans;
+    private final @Nullable StepCounts counts;
     private final UsedSlots used;
     private final PlanFacts facts;
     private final ExpressionCompiler expressions = new ExpressionCompiler();
@@ -77,7 +80,8 @@ final class PlanCompiler {
     /** How many correlated steps lie around the one at hand. */
     private int nesting;
 
-    PlanCompiler(Plan.Select query, List<ScanPlan> scans) {
+    PlanCompiler(Plan.Select query, List<ScanPlan> scans, @Nullable StepCounts counts) {
+        this.counts = counts;
         whole = query;
         this.scans = scans;
         places = scans.size();
@@ -119,6 +123,18 @@ final class PlanCompiler {
         return places;
     }
 
+    /** To be called before a step's inputs are compiled. What it gives has the step counted under a name, if steps are counted. */
+    BiFunction<String, Operator, Operator> counting() {
+        StepCounts all = counts;
+        if (all == null) {
+            return (_, step) -> step;
+        }
+        int mark = all.mark();
+        int scansBefore = scansSoFar.size();
+        return (name, step) ->
+                all.count(name, step, mark, Set.copyOf(scansSoFar.subList(scansBefore, scansSoFar.size())));
+    }
+
     void replace(Plan step, Operator rows) {
         steps.put(step, rows);
     }
@@ -127,14 +143,18 @@ final class PlanCompiler {
         Operator known = steps.get(step);
         if (known == null) {
             Work.step(Footprint.OBJECT);
+            var counted = counting();
             known = switch (step) {
-                case Plan.Scan scan -> scan(scan);
+                case Plan.Scan scan -> counted.apply("Read " + scan.table().name(), scan(scan));
                 case Plan.Join join -> new JoinCompiler(this).compile(join, List.of(), isCorrelated(join));
-                case Plan.Values values -> values(values);
-                case Plan.Series series -> new IntegerSeries(series.slot(), series.expressions());
-                case Plan.Combination both -> combination(both);
-                case Plan.Reference reference -> reference(reference);
-                case Plan.Grouping grouping -> grouping(grouping);
+                case Plan.Values values -> counted.apply("Values", values(values));
+                case Plan.Series series ->
+                    counted.apply("Series", new IntegerSeries(series.slot(), series.expressions()));
+                case Plan.Combination both ->
+                    counted.apply(UsedSlots.appends(both) ? "Append" : "Compare sets", combination(both));
+                case Plan.Reference reference -> counted.apply("WITH query", reference(reference));
+                case Plan.Grouping grouping ->
+                    counted.apply(grouping.keys().isEmpty() ? "Aggregate" : "Group", grouping(grouping));
                 case Plan.Select select -> select(select);
             };
             steps.put(step, known);
@@ -432,6 +452,7 @@ final class PlanCompiler {
         values.addAll(Lists.transform(correlated || order.isEmpty() ? order : LeadingKeys.of(select), SortKey::value));
         values.addAll(arrangement.distinctOn());
 
+        var counted = counting();
         Operator joined = new JoinCompiler(this).compile(select.from(), select.where(), correlated);
         Operator rows = joined;
         List<Projection> windows = takeOut(values, Aggregate.class::isInstance);
@@ -446,12 +467,13 @@ final class PlanCompiler {
                         Lists.transform(windows, Projection::slot));
         rows = windows.isEmpty() || countsAtTop
                 ? rows
-                : new AddWindows(inTurn(rows, select.from(), windows), correlated, windows, this);
+                : counted.apply(
+                        "Window", new AddWindows(inTurn(rows, select.from(), windows), correlated, windows, this));
         for (Projection place : takeOut(values, Sequence::isPlace)) {
             rows = numbered(rows, place.slot());
         }
         while (values.stream().anyMatch(value -> value.contains(PlanCompiler::isInnermostSet))) {
-            rows = new Expand(rows, takeOut(values, PlanCompiler::isInnermostSet), this);
+            rows = counted.apply("Unnest", new Expand(rows, takeOut(values, PlanCompiler::isInnermostSet), this));
         }
         if (!order.isEmpty() || !arrangement.distinctOn().isEmpty() || Barrier.cutsRows(select)) {
             if (facts.of(List.of(arrangement.limit(), arrangement.offset())).isCorrelated()) {
@@ -473,14 +495,22 @@ final class PlanCompiler {
                     count(arrangement.limit(), Long.MAX_VALUE),
                     count(arrangement.offset(), 0),
                     correlated);
-            rows = mayFold && !arrangement.distinctOn().isEmpty() ? firstOfEach(select, arranged, values) : arranged;
+            rows = counted.apply(
+                    order.isEmpty() ? "Limit" : Barrier.cutsRows(select) ? "Sort and limit" : "Sort",
+                    mayFold && !arrangement.distinctOn().isEmpty() ? firstOfEach(select, arranged, values) : arranged);
         }
-        return new Project(
+        var result = new Project(
                 rows,
                 IntStream.range(0, outputs.size())
                         .mapToObj(i -> new Projection(outputs.get(i).slot(), values.get(i)))
                         .toList(),
                 this);
+        return isWhole(select) ? counted.apply("Result", result) : result;
+    }
+
+    @SuppressWarnings("ReferenceEquality") // Another may be equal to it.
+    private boolean isWhole(Plan.Select select) {
+        return select == whole;
     }
 
     private boolean isTopN(Plan.Select select) {

@@ -36,6 +36,7 @@ final class QueryRun extends Evaluation {
         final IdentityHashMap<Operator, SharedRows> held = new IdentityHashMap<>();
         final IdentityHashMap<JoinIndex, Function<List<Vector>, Partners>> probers = new IdentityHashMap<>();
         Batch current = new Batch(0, List.of());
+        long nanos;
         long keptBytes;
         boolean areOver;
 
@@ -148,7 +149,13 @@ final class QueryRun extends Evaluation {
         return blocks().sides.streamedRows();
     }
 
-    void feed(Batch block) {
+    /** How long the scan took for the block. */
+    long blockNanos() {
+        return blocks().nanos;
+    }
+
+    void feed(Batch block, long scanNanos) {
+        blocks().nanos = scanNanos;
         blocks().current = block;
         handled -= (long) STEPS_PER_BLOCK * (block.size() + ROWS_PER_STEP);
     }

@@ -32,7 +32,7 @@ final class SharedPass {
     /** Takes the blocks of one cursor. */
     interface Reader {
         /** The arrays of the block and of the {@link Arena} hold only until it returns. */
-        void read(Batch block);
+        void read(Batch block, long scanNanos);
 
         /** It leaves them to the pass to charge. */
         long retainedBytes();
@@ -130,9 +130,11 @@ final class SharedPass {
 
     private void readBlocks(Reader reader, Scan.Cursor cursor, Predicate<Reader> mayGoOn, Arena arena) {
         BooleanSupplier readNext = () -> {
+            long before = System.nanoTime();
             Batch block = cursor.next();
             if (block != null) {
-                arena.lendTo(() -> reader.read(block));
+                long nanos = System.nanoTime() - before;
+                arena.lendTo(() -> reader.read(block, nanos));
             }
             return block != null;
         };

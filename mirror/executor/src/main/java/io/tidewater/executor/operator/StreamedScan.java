@@ -1,6 +1,7 @@
 package io.tidewater.executor.operator;
 
 import io.tidewater.base.Work;
+import io.tidewater.dialect.plan.Slot;
 import io.tidewater.executor.operator.Folding.Partial;
 import io.tidewater.scan.Batch;
 import io.tidewater.scan.Scan;
@@ -47,24 +48,40 @@ final class StreamedScan implements Folding.Folded {
     @Override
     public RowSet rows(QueryRun run) {
         if (rows == null) {
-            rows = all(run).rows(run);
+            var sides = sidesOf(run, RowSet.ONE_ROW);
+            // Its tables of keys are garbage by then.
+            rows = Work.briefly(() -> all(run, sides).rows(run));
+            Work.charge(sides.bytes() + bytesOf(rows));
         }
         return rows;
+    }
+
+    private static long bytesOf(RowSet rows) {
+        long bytes = 0;
+        for (Slot slot : rows.slots()) {
+            bytes += rows.column(slot).retainedBytes();
+        }
+        return bytes;
     }
 
     /** Of a correlated step. Null if that should hold its scan. */
     @Nullable
     RowSet rowsFor(RowSet outer, QueryRun run) {
-        return correlatedRuns++ < MOST_CORRELATED_RUNS ? all(run, outer).rows(run) : null;
+        return correlatedRuns++ < MOST_CORRELATED_RUNS
+                ? all(run, sidesOf(run, outer)).rows(run)
+                : null;
     }
 
     @Override
     public Partial all(QueryRun run) {
-        return all(run, RowSet.ONE_ROW);
+        return all(run, sidesOf(run, RowSet.ONE_ROW));
     }
 
-    private Partial all(QueryRun run, RowSet outer) {
-        var sides = new HeldSides(run, outer, expectedRows, helpers.statement());
+    private HeldSides sidesOf(QueryRun run, RowSet outer) {
+        return new HeldSides(run, outer, expectedRows, helpers.statement());
+    }
+
+    private Partial all(QueryRun run, HeldSides sides) {
         Partial all = Work.briefly(() -> foldAll(run, sides));
         Work.charge(sides.bytes() + all.retainedBytes());
         return all;
@@ -97,9 +114,9 @@ final class StreamedScan implements Folding.Folded {
         }
 
         @Override
-        public void read(Batch block) {
+        public void read(Batch block, long scanNanos) {
             rows += block.size();
-            run.feed(block);
+            run.feed(block, scanNanos);
             own.add(run);
             run.admit(own.size());
         }

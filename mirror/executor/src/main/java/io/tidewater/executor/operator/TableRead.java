@@ -137,7 +137,7 @@ final class TableRead implements Operator {
             }
 
             @Override
-            public void read(Batch block) {
+            public void read(Batch block, long scanNanos) {
                 ownBytes += append(rowsOfBlock(block));
                 betweenSteps.run();
             }

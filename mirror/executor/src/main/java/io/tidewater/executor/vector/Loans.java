@@ -1,5 +1,6 @@
 package io.tidewater.executor.vector;
 
+import io.tidewater.base.HeapShare;
 import java.lang.reflect.Array;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -25,7 +26,7 @@ public final class Loans implements AutoCloseable {
     private static final int MOST_ALIKE = 64;
 
     /** Of all arrays together, lent or not. */
-    private static final long MOST_BYTES = Runtime.getRuntime().maxMemory() / 24;
+    private static final long MOST_BYTES = HeapShare.LENT_ARRAYS.bytes();
 
     private static final ScopedValue<Loans> CURRENT = ScopedValue.newInstance();
 

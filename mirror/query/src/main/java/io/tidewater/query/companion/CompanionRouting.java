@@ -192,7 +192,9 @@ public final class CompanionRouting {
             this.declaredTypes = declaredTypes;
             this.inMirror = inMirror;
             this.refusal = refusal;
-            first = inMirror != null ? inMirror : explaining(refusal, () -> statements.prepare(sql, declaredTypes));
+            first = inMirror != null
+                    ? inMirror
+                    : explaining(refusal, () -> statements.prepare(sql, declaredTypes, refusal));
             last = first;
         }
 
@@ -209,15 +211,15 @@ public final class CompanionRouting {
                 if (temporaryNames.writesLastingTable(sql)) {
                     throw fromCompanionsTable(() -> inMirror);
                 }
-                return explaining(null, () -> inCompanion(parameters));
+                return explaining(null, () -> inCompanion(parameters, null));
             }
             try {
                 return inMirror.execute(parameters);
             } catch (PgException e) {
                 if (writesTemporaryTable(sql, e)) {
-                    return explaining(null, () -> inCompanion(parameters));
+                    return explaining(null, () -> inCompanion(parameters, null));
                 } else if (mayBeAnswered(e) && Command.parse(sql).queryInside().isPresent()) {
-                    return explaining(e, () -> inCompanion(parameters));
+                    return explaining(e, () -> inCompanion(parameters, e));
                 } else if (DataErrors.isDoubted(e)) {
                     return despite(e, parameters);
                 }
@@ -228,7 +230,7 @@ public final class CompanionRouting {
         /** The mirror's error stands unless the companion has an answer. */
         private Result despite(PgException error, Values parameters) {
             try {
-                return inCompanion(parameters);
+                return inCompanion(parameters, error);
             } catch (Declined _) {
                 throw error;
             } catch (PgException e) {
@@ -236,8 +238,8 @@ public final class CompanionRouting {
             }
         }
 
-        private Result inCompanion(Values parameters) {
-            return runAs(statements.prepare(sql, declaredTypes), parameters);
+        private Result inCompanion(Values parameters, @Nullable PgException reason) {
+            return runAs(statements.prepare(sql, declaredTypes, reason), parameters);
         }
 
         private Result runAs(Statement other, Values parameters) {

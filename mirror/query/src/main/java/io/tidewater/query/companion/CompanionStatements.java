@@ -88,8 +88,11 @@ public final class CompanionStatements {
                         .close());
     }
 
-    /** @throws Declined as its runs may too */
-    Statement prepare(String sql, List<PgType> declaredTypes) {
+    /**
+     * @param refusal the mirror's, unless a temporary table has brought it here
+     * @throws Declined as its runs may too
+     */
+    Statement prepare(String sql, List<PgType> declaredTypes, @Nullable PgException refusal) {
         SqlText text = SqlText.of(sql).withoutDatabase(client.database());
         handOver.forStatement(sql);
         TemporaryUse use = session.useIn(text);
@@ -125,7 +128,10 @@ public final class CompanionStatements {
             case Command.Declare declare ->
                 query.as(Kind.COMMAND, List::of, values -> cursors.declare(declare, () -> query.run(values)));
             case Command.Explain explain ->
-                query.as(Kind.COMMAND, () -> Explanation.fields(explain), values -> explain(query, values, explain));
+                query.as(
+                        Kind.COMMAND,
+                        () -> Explanation.fields(explain),
+                        values -> explain(query, values, explain, refusal));
             default ->
                 query.as(
                         use.writes() ? Kind.COMMAND : Kind.QUERY,
@@ -208,7 +214,7 @@ public final class CompanionStatements {
         }
     }
 
-    private Result explain(Described query, Values values, Command.Explain options) {
+    private Result explain(Described query, Values values, Command.Explain options, @Nullable PgException refusal) {
         SqlText text = SqlText.of("EXPLAIN (VERBOSE, ANALYZE %s, FORMAT %s) %s"
                 .formatted(options.analyze(), options.json() ? "json" : "text", query.text.sql()));
         List<String> lines = new ArrayList<>();
@@ -222,7 +228,10 @@ public final class CompanionStatements {
                 lines.add(new String(line.array(), start, line.size() - start, UTF_8));
             }
             List<String> heading = List.of(
-                    "Read of %s at position %d".formatted(client.database(), plan.position()), "Route: companion");
+                    "Read of %s at position %d".formatted(client.database(), plan.position()),
+                    "Route: companion",
+                    "Not in the mirror, because "
+                            + (refusal == null ? "it uses a temporary table" : "that says: " + refusal.getMessage()));
             return Explanation.rows(
                     options.json()
                             ? List.of(lines.getFirst()

@@ -106,12 +106,18 @@ public final class Forwarder {
         return peers.connected().isEmpty() ? session : new RunInputs(session);
     }
 
-    /** Empty if this node is to compute it. */
-    public Optional<Answer> answer(SessionRun run) {
+    /** Lets other nodes take part in it, if they can. */
+    public void offerToPeers(SessionRun run) {
         BoundQuery query = run.query();
         inputsOf(query)
                 .filter(inputs -> fitsRequest(inputs, query))
                 .ifPresent(inputs -> query.offerToPeers((node, whole) -> request(run, inputs, node, whole)));
+    }
+
+    /** Empty if this node is to compute it. */
+    public Optional<Answer> answer(SessionRun run) {
+        BoundQuery query = run.query();
+        offerToPeers(run);
         Destination to = destinationOf(query).orElse(null);
         if (to == null || to.owner.equals(self) || goesToShapeHere(query)) {
             return Optional.empty();

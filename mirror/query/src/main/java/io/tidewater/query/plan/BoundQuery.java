@@ -7,6 +7,7 @@ import io.tidewater.dialect.ScanPlan;
 import io.tidewater.engine.Job;
 import io.tidewater.engine.QueryEngine;
 import io.tidewater.engine.admission.RunningQuery;
+import io.tidewater.executor.operator.CompiledQuery;
 import io.tidewater.executor.operator.Helpers;
 import io.tidewater.pgsql.PgException;
 import io.tidewater.query.owner.OwnerCalls;
@@ -106,6 +107,7 @@ public final class BoundQuery {
     private final Supplier<List<Scan>> scans = Suppliers.memoize(this::planScans);
 
     private OwnerCalls.@Nullable Request forPeers;
+    private @Nullable RunReport report;
     private volatile boolean scansArePlanned;
 
     /** Whether this is one try at a list. */
@@ -131,6 +133,7 @@ public final class BoundQuery {
 
     private BoundQuery(BoundQuery whole, @Nullable FirstRows firstRows) {
         forPeers = whole.forPeers;
+        report = whole.report;
         plan = whole.plan;
         scope = whole.scope;
         running = whole.running;
@@ -191,12 +194,29 @@ public final class BoundQuery {
     BoundQuery with(QueryPlan derived, Execution knowing) {
         var bound = new BoundQuery(derived, scope, knowing, running);
         bound.forPeers = forPeers;
+        bound.report = report;
         return bound;
     }
 
     /** The same run, for work that takes a place of its own. */
     public BoundQuery as(RunningQuery part) {
-        return new BoundQuery(plan, scope, execution, part);
+        var bound = new BoundQuery(plan, scope, execution, part);
+        bound.report = report;
+        return bound;
+    }
+
+    /** From now on it notes what it does. */
+    public void reportTo(RunReport given) {
+        report = given;
+    }
+
+    public Optional<RunReport> report() {
+        return Optional.ofNullable(report);
+    }
+
+    /** Empty if Java cannot run it. */
+    public Optional<CompiledQuery> compiled() {
+        return report == null ? plan.compiled() : report.compiled(plan);
     }
 
     /** Says how another node can be told of this run. */

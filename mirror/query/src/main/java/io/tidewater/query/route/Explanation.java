@@ -13,6 +13,7 @@ import io.tidewater.pgsql.type.PgType;
 import io.tidewater.pgsql.type.RowWriter;
 import io.tidewater.pgwire.server.Result;
 import io.tidewater.query.plan.BoundQuery;
+import io.tidewater.query.plan.RunReport;
 import io.tidewater.query.session.Command;
 import io.tidewater.scan.Scan;
 import io.tidewater.scan.ScanCounts;
@@ -29,10 +30,10 @@ import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The answer to EXPLAIN: for each table, what was pushed down to its scan and what that let it skip. */
+/** The answer to EXPLAIN: for each table, what was pushed down to its scan and what that let it skip, and then what the run did. */
 public final class Explanation {
 
-    public record Measured(long rows, Duration time) {}
+    public record Measured(long rows, Duration time, List<String> steps, List<RunReport.Share> shares) {}
 
     private final BoundQuery query;
     private final List<String> lines = new ArrayList<>();
@@ -82,17 +83,25 @@ public final class Explanation {
                 ? "Node state"
                 : "Read of " + database + " at position " + snapshot.position().value();
         explanation.add(read + "  " + RoughCost.of(query));
-        query.plan().translation().scans().forEach(scan -> explanation.describe(scan, measured != null));
+        query.plan()
+                .translation()
+                .scans()
+                .forEach(scan -> explanation.describe(
+                        scan, measured != null && measured.shares().isEmpty()));
         owner.ifPresent(text -> explanation.add("Tenant's owner: " + text));
         if (explanation.hidesRows()) {
             explanation.add("Counts and route: not shown, since they would tell of hidden rows");
         } else {
             explanation.add("Route: " + route.route());
+            route.why().ifPresent(why -> explanation.add("Not in Java, because " + why));
             explanation.add("Maintained: " + route.maintained());
+            if (measured != null) {
+                explanation.describe(measured);
+            }
         }
         if (options.verbose()) {
             explanation.add("Shared as: " + query.plan().sql().strip());
-            query.plan().partForDuckDb().ifPresent(part -> explanation.add("Java cannot run: " + part));
+
             explanation.add("Engine SQL: " + explanation.engineSql());
         }
         if (measured != null) {
@@ -148,6 +157,22 @@ public final class Explanation {
         }
         if (!hidesRows()) {
             describe(scan.counts(), ran);
+        }
+    }
+
+    private void describe(Measured run) {
+        for (RunReport.Share share : run.shares()) {
+            add(String.format(
+                    Locale.ROOT,
+                    "Share of %s: keys=%.0f%% work=%.3f ms state=%d bytes",
+                    share.node(),
+                    100 * share.fraction(),
+                    share.work().toNanos() / 1e6,
+                    share.stateBytes()));
+        }
+        if (!run.steps().isEmpty()) {
+            add(run.shares().isEmpty() ? "Steps:" : "Steps on this node:");
+            lines.addAll(run.steps());
         }
     }
 

@@ -59,7 +59,7 @@ public final class JavaRuns {
 
     /** Empty if Java cannot run it, or may not. */
     public static Optional<CompiledQuery> compiled(BoundQuery query) {
-        return maxRows(query) == 0 ? Optional.empty() : query.plan().compiled();
+        return maxRows(query) == 0 ? Optional.empty() : query.compiled();
     }
 
     /** Which executor ran can show, so a limit of the session's own choice would let it count hidden rows. */
@@ -72,6 +72,24 @@ public final class JavaRuns {
     Size expectedSize(CompiledQuery compiled, BoundQuery query) {
         Choice choice = StreamChoice.of(compiled, query, maxRows(query));
         return gainsFromThreads(compiled, query, choice) ? Size.LARGE : sizeOf(compiled, query, choice);
+    }
+
+    /** Of a run that goes to DuckDB. */
+    static String whyNot(BoundQuery query) {
+        CompiledQuery compiled = compiled(query).orElse(null);
+        if (compiled == null) {
+            return query.plan()
+                    .partForDuckDb()
+                    .map(part -> "Java cannot run " + part)
+                    .orElse(MAX_ROWS + " is 0");
+        }
+        Choice choice = StreamChoice.of(compiled, query, maxRows(query));
+        if (sizeOf(compiled, query, choice) == Size.LARGE) {
+            return "Java would have to hold more rows than " + MAX_ROWS + " allows";
+        }
+        return gainsFromThreads(compiled, query, choice)
+                ? "the node is idle, and Java would use one thread"
+                : "it or a run like it has proved too slow or too large there";
     }
 
     /** Whether DuckDB would end it sooner, since the node is idle. */

@@ -19,6 +19,7 @@ import io.tidewater.query.plan.BoundQuery;
 import io.tidewater.query.plan.DataErrors;
 import io.tidewater.query.plan.FeedBounds;
 import io.tidewater.query.plan.QueryPlan;
+import io.tidewater.query.plan.RunReport;
 import io.tidewater.query.plan.RunSizes.Size;
 import io.tidewater.query.spread.Spreading;
 import io.tidewater.table.codec.ByteInput;
@@ -45,7 +46,7 @@ import org.jspecify.annotations.Nullable;
 public final class Router {
 
     /** What EXPLAIN says. */
-    public record Description(String route, String maintained) {}
+    public record Description(String route, Optional<String> why, String maintained) {}
 
     private final QueryEngine engine;
     private final JavaRuns java;
@@ -136,7 +137,7 @@ public final class Router {
         };
     }
 
-    /** For EXPLAIN ANALYZE, which counts what the scans do, whatever the query's route. */
+    /** For EXPLAIN ANALYZE, which counts what the scans do even if a shape or an earlier answer could spare them. */
     public Answer answerByScans(BoundQuery query) {
         return byOwnScans(settled(query));
     }
@@ -193,11 +194,12 @@ public final class Router {
     }
 
     private @Nullable HeldRows beforeDuckDb(BoundQuery query, Supplier<@Nullable HeldRows> first, boolean maySpread) {
-        HeldRows rows = maySpread ? spread.answer(query) : null;
+        HeldRows rows = maySpread || query.report().isPresent() ? spread.answer(query) : null;
         if (rows == null) {
             rows = first.get();
         }
         if (rows == null) {
+            query.report().ifPresent(RunReport::forget);
             query.plan().sizes().noteUntried(query.sizeKey());
             duckDbRuns.increment();
         }
@@ -215,17 +217,21 @@ public final class Router {
                         .orElse(Size.LARGE);
         if (size == Size.SMALL && query.plan().sizes().isLikelySmall(query.sizeKey())) {
             return new Description(
-                    "Java", Statement.Verdict.no("its rows are few").text());
+                    "Java",
+                    Optional.empty(),
+                    Statement.Verdict.no("its rows are few").text());
         }
         Statement.Verdict shapes = maintained.explain(query);
         String name;
+        Optional<String> why = Optional.empty();
         if (shapes.answers() && maintained.formOf(query).isPresent()) {
             name = "maintained";
         } else if (size != Size.LARGE && routeOfScan(query) instanceof Route.Middling) {
             name = "Java";
         } else {
             name = parts.orElseGet(() -> "DuckDB, " + placement);
+            why = parts.isPresent() ? why : Optional.of(JavaRuns.whyNot(query));
         }
-        return new Description(name, shapes.text());
+        return new Description(name, why, shapes.text());
     }
 }

@@ -21,7 +21,7 @@ final class StreamChoice {
     private static final int MOST_HELD = 4;
 
     /** A held side with so many times the streamed rows takes longer to index than they take to join. */
-    private static final int LARGE_SIDE = 8;
+    private static final int LARGE_SIDE = 16;
 
     /** More rows take one thread over a quarter of a second. */
     private static final long HEAVY_ROWS = 16_000_000;

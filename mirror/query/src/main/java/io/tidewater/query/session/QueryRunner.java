@@ -38,6 +38,7 @@ import io.tidewater.query.forward.SessionRun;
 import io.tidewater.query.plan.BoundQuery;
 import io.tidewater.query.plan.FeedBounds;
 import io.tidewater.query.plan.QueryPlan;
+import io.tidewater.query.plan.RunReport;
 import io.tidewater.query.plan.Translations.Translated;
 import io.tidewater.query.route.Explanation;
 import io.tidewater.query.session.PreparedQuery.Reading;
@@ -792,6 +793,9 @@ public final class QueryRunner implements AutoCloseable {
 
             return Explanation.of(query, client.database(), shared.router().describe(query), owner, options, null);
         }
+        var report = new RunReport();
+        query.reportTo(report);
+        shared.forwarder().offerToPeers(run);
         long start = environment.nanoTime();
         long rows = 0;
         try (Answer answer = shared.router().answerByScans(query)) {
@@ -802,7 +806,8 @@ public final class QueryRunner implements AutoCloseable {
         if (rows > 0) {
             run.changes().apply();
         }
-        var measured = new Explanation.Measured(rows, Duration.ofNanos(environment.nanoTime() - start));
+        var measured = new Explanation.Measured(
+                rows, Duration.ofNanos(environment.nanoTime() - start), report.steps(), report.shares());
         return Explanation.of(query, client.database(), shared.router().describe(query), owner, options, measured);
     }
 }

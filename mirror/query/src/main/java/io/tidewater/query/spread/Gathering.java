@@ -1,5 +1,6 @@
 package io.tidewater.query.spread;
 
+import com.google.common.collect.Lists;
 import com.google.common.collect.Sets;
 import io.tidewater.base.Environment;
 import io.tidewater.base.peer.QueryPeer;
@@ -47,7 +48,13 @@ final class Gathering {
     }
 
     /** @param stop the reply that has ended it early, if one has */
-    record Outcome(List<OwnerReply.Folded> shares, Optional<OwnerReply> stop) {}
+    record Outcome(List<Done> done, Optional<OwnerReply> stop) {
+        List<OwnerReply.Folded> shares() {
+            return Lists.transform(done, Done::share);
+        }
+    }
+
+    record Done(String node, long slots, OwnerReply.Folded share) {}
 
     private static final class Needless extends RuntimeException {
         private static final long serialVersionUID = 1;
@@ -87,7 +94,7 @@ final class Gathering {
     private final List<Long> times = new ArrayList<>();
 
     /** By their slots. A later share's are among those of an earlier one, or apart from them. */
-    private final Map<Long, OwnerReply.Folded> shares = new LinkedHashMap<>();
+    private final Map<Long, Done> shares = new LinkedHashMap<>();
 
     private final Deque<Long> own = new ArrayDeque<>();
     private long covered;
@@ -158,7 +165,7 @@ final class Gathering {
             OwnerReply reply = (slots & ~covered) == 0 ? null : workers.computeHere(slots, needless);
             if (reply instanceof OwnerReply.Folded share) {
                 times.add(environment.nanoTime() - start);
-                accept(slots, share);
+                accept(crew.self, slots, share);
             } else {
                 stop = reply;
             }
@@ -167,10 +174,10 @@ final class Gathering {
         }
     }
 
-    private void accept(long slots, OwnerReply.Folded share) {
+    private void accept(String node, long slots, OwnerReply.Folded share) {
         if ((slots & ~covered) != 0) {
             shares.keySet().removeIf(others -> (others & slots) != 0);
-            shares.put(slots, share);
+            shares.put(slots, new Done(node, slots, share));
             covered |= slots;
         }
     }
@@ -183,7 +190,7 @@ final class Gathering {
                 switch (call.outcome()) {
                     case OwnerReply.Folded share -> {
                         times.add(call.nanos.join());
-                        accept(call.slots, share);
+                        accept(call.peer.name(), call.slots, share);
                     }
                     case Declined reason when reason != Declined.TOO_LARGE -> failed.add(call);
                     case OwnerReply other -> stop = other;

@@ -7,6 +7,7 @@ import io.tidewater.engine.QueryEngine;
 import io.tidewater.engine.admission.RunningQuery;
 import io.tidewater.engine.result.HeldRows;
 import io.tidewater.engine.result.JavaAnswer;
+import io.tidewater.executor.operator.CompiledQuery;
 import io.tidewater.executor.operator.SharedRun;
 import io.tidewater.executor.operator.TooLarge;
 import io.tidewater.query.owner.OwnerReply;
@@ -127,16 +128,15 @@ record ShareRun(QueryEngine engine, Divisible plan, BoundQuery query) {
                 return dealt;
             }
         };
-        return plan.compiled()
-                .share(
-                        query.binding().evaluator(),
-                        plan.compiled()
-                                .streams(
-                                        query.openOnly(scans, ranges, running.and(part))::get,
-                                        scan -> scan.estimatedRows() >= FEW_ROWS),
-                        query.helpers(part),
-                        MOST_ROWS,
-                        running::giveWay);
+        CompiledQuery compiled = query.compiled().orElseThrow();
+        return compiled.share(
+                query.binding().evaluator(),
+                compiled.streams(
+                        query.openOnly(scans, ranges, running.and(part))::get,
+                        scan -> scan.estimatedRows() >= FEW_ROWS),
+                query.helpers(part),
+                MOST_ROWS,
+                running::giveWay);
     }
 
     /** Null if memory is short. */

@@ -9,6 +9,7 @@ import io.tidewater.pgsql.PgException;
 import io.tidewater.query.owner.OwnerReply;
 import io.tidewater.query.owner.OwnerReply.Declined;
 import io.tidewater.query.plan.BoundQuery;
+import io.tidewater.query.plan.RunReport;
 import io.tidewater.query.spread.Rounds.Round;
 import io.tidewater.scan.Cancellation;
 import io.tidewater.scan.share.KeyGrid;
@@ -108,6 +109,13 @@ final class SpreadRun {
                 .mapToLong(OwnerReply.Folded::workNanos)
                 .sum();
         sharesNanos += nanos;
+        query.report()
+                .ifPresent(report -> outcome.done()
+                        .forEach(done -> report.addShare(new RunReport.Share(
+                                done.node(),
+                                whole.of(done.slots()).fraction(),
+                                Duration.ofNanos(done.share().workNanos()),
+                                done.share().state().length))));
         running.noteWorkOfOwner(nanos, false);
         outcome.shares().stream()
                 .map(OwnerReply.Folded::delays)

@@ -21,6 +21,7 @@ import io.tidewater.query.owner.OwnerReply.Declined;
 import io.tidewater.query.owner.Relief;
 import io.tidewater.query.plan.BoundQuery;
 import io.tidewater.query.plan.QueryPlan;
+import io.tidewater.query.plan.RunReport;
 import io.tidewater.query.plan.RunSizes;
 import io.tidewater.query.route.JavaRuns;
 import io.tidewater.query.spread.Rounds.Round;
@@ -138,6 +139,7 @@ public final class Spreading {
             }
             case Ending.GivenUp(boolean wouldRecur) -> {
                 handedOver.increment();
+                query.report().ifPresent(RunReport::forget);
                 if (wouldRecur) {
                     betterWhole.put(new Runs(query), true);
                 }

@@ -95,6 +95,7 @@ class CompanionTest {
             assertThat(rows(connection, RARE)).containsExactly("7");
             assertThat(rows(connection, "EXPLAIN " + RARE))
                     .contains("Route: companion")
+                    .anyMatch(line -> line.startsWith("Not in the mirror, because that says: "))
                     .anyMatch(line -> line.endsWith("Remote SQL: SELECT n FROM public.numbers WHERE ((n <= 10))"));
             assertThat(rows(connection, "EXPLAIN (ANALYZE, FORMAT json) " + RARE)
                             .getFirst())

@@ -10,6 +10,7 @@ import io.tidewater.testkit.corpus.Probe;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -60,6 +61,38 @@ class IdleNodeTest {
     /** An offset keeps a grouping from taking the table in batches. */
     private static String whole(String sql) {
         return sql.replace("FROM numbers", "FROM (TABLE numbers OFFSET 0) numbers");
+    }
+
+    @Test
+    void explainSaysWhyAQueryIsNotInJava() throws SQLException {
+        assertThat(rows(live, "EXPLAIN " + whole("SELECT sum(n % 7) FROM numbers")))
+                .contains("Not in Java, because the node is idle, and Java would use one thread");
+        try (Connection without = server.connectWith("options=-c%20tidewater.java_rows=0")) {
+            assertThat(rows(without, "EXPLAIN ANALYZE SELECT count(*) FROM numbers WHERE n < 5"))
+                    .contains("Not in Java, because tidewater.java_rows is 0")
+                    .doesNotContain("Steps:");
+        }
+    }
+
+    @Test
+    void explainAnalyzeCountsTheRowsOfEachStepOnAllThreads() throws SQLException {
+        List<String> lines = rows(
+                live,
+                "EXPLAIN ANALYZE SELECT a.n % 5, count(*) FROM numbers a JOIN numbers b ON b.n = a.n / 100 WHERE b.n <= 2000 AND length(b.n::text) < 4 GROUP BY 1 ORDER BY 1 LIMIT 2");
+
+        assertThat(lines.stream()
+                        .filter(line -> line.contains("loops="))
+                        .map(line -> line.replaceAll("\\(time=\\S+ ms rows=(\\d+).*", "$1")
+                                .replace("      ", " ")
+                                .replace("->  ", "")))
+                .containsExactly(
+                        "  Result  2",
+                        "   Sort and limit  2",
+                        "    Group  5",
+                        "     Join  99900",
+                        "      Read numbers  400000",
+                        "      Filter  999",
+                        "       Read numbers  2000");
     }
 
     @Test

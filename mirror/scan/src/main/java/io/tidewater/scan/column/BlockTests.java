@@ -3,9 +3,9 @@ package io.tidewater.scan.column;
 import io.tidewater.table.page.Blocks;
 import io.tidewater.table.page.LoneBlock;
 import io.tidewater.table.page.PackedNumbers;
+import io.tidewater.table.vector.Bits;
 import java.util.Arrays;
 import java.util.OptionalLong;
-import java.util.function.LongPredicate;
 
 /** Tests one block of packed numbers against a set, in the way that touches the fewest of them. */
 final class BlockTests {
@@ -37,14 +37,14 @@ final class BlockTests {
         PackedNumbers packed = column.open(block, space);
         boolean flat = !packed.hasStretches(0);
         if (!flat && packed.step(0) == 0) {
-            retainStretches(
-                    packed,
-                    set instanceof LongSet intervals && column.isSorted()
-                            ? new Merge(intervals, least)
-                            : rank -> NumberTests.holds(set, rank),
-                    block * Blocks.ROWS,
-                    selection,
-                    space);
+            int count = packed.stretches(0, space.values, space.rows);
+            int used = markFirst(count, space.marks);
+            if (set instanceof LongSet intervals && column.isSorted()) {
+                new Merge(intervals, least).retain(space.values, space.marks, 0, used);
+            } else {
+                NumberTests.retain(set, space.values, space.marks, 0, used);
+            }
+            clearUnmarked(count, block * Blocks.ROWS, selection, space);
         } else if (flat && column.isSorted() && intervals(set, least, greatest) <= selected / ROWS_PER_SEARCH) {
             new Search(space.block, Blocks.rows(column.size(), block), least, greatest)
                     .retain(set, block * Blocks.ROWS, selection);
@@ -70,14 +70,25 @@ final class BlockTests {
                 : ((RankBitmap) set).countWithin(least, greatest);
     }
 
-    private static void retainStretches(
-            PackedNumbers packed, LongPredicate holds, int firstRow, Selection selection, Workspace space) {
-        int count = packed.stretches(0, space.values, space.rows);
-        for (int i = 0, start = 0; i < count; start = space.rows[i++]) {
-            if (!holds.test(space.values[i])) {
-                selection.clear(firstRow + start, firstRow + space.rows[i]);
+    /** Sets so many bits, and returns their words. */
+    private static int markFirst(int count, long[] marks) {
+        int used = Math.ceilDiv(count, Long.SIZE);
+        Arrays.fill(marks, 0, used, -1);
+        marks[used - 1] = -1L >>> -count;
+        return used;
+    }
+
+    /** Of so many stretches, whose ends are the workspace's rows. It takes neighbours together, since most fare alike. */
+    private static void clearUnmarked(int count, int firstRow, Selection selection, Workspace space) {
+        int start = 0;
+        for (int i = 0; (i = Bits.nextSet(space.marks, i, count)) < count; ) {
+            selection.clear(firstRow + start, firstRow + (i == 0 ? 0 : space.rows[i - 1]));
+            for (int passed = Long.SIZE; passed > 0 && i < count; i += passed) {
+                passed = Long.numberOfTrailingZeros(~(space.marks[i >>> 6] >>> i));
             }
+            start = space.rows[i - 1];
         }
+        selection.clear(firstRow + start, firstRow + space.rows[count - 1]);
     }
 
     private static void retainPicked(
@@ -92,9 +103,7 @@ final class BlockTests {
         }
         packed.gather(0, rows, count, space.values, 0);
         long[] passed = space.marks;
-        int used = Math.ceilDiv(count, Long.SIZE);
-        Arrays.fill(passed, 0, used, -1);
-        passed[used - 1] = -1L >>> -count;
+        int used = markFirst(count, passed);
         NumberTests.retain(set, space.values, passed, 0, used);
         for (int i = 0; i < count; i++) {
             rows[i] += from << 6;
@@ -103,7 +112,7 @@ final class BlockTests {
     }
 
     /** Tests ranks that ascend. A large set is so read in order, where its sieve and its searches would miss the processor's cache. */
-    private static final class Merge implements LongPredicate {
+    private static final class Merge {
         /** Beyond so many intervals it searches. */
         private static final int MOST_STEPS = 8;
 
@@ -115,8 +124,7 @@ final class BlockTests {
             next = set.firstReaching(least);
         }
 
-        @Override
-        public boolean test(long rank) {
+        private boolean test(long rank) {
             long[] highs = set.highs;
             if (next + MOST_STEPS < highs.length && highs[next + MOST_STEPS] < rank) {
                 next = set.firstReaching(rank);

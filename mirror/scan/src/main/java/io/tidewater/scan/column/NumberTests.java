@@ -26,13 +26,6 @@ final class NumberTests {
         }
     }
 
-    static boolean holds(ValueSet set, long rank) {
-        RankBitmap bitmap = bitmapOf(set);
-        return bitmap != null
-                ? bitmap.bit(rank) != 0
-                : ((LongSet) set).mayContain(rank) != 0 && ((LongSet) set).contains(rank);
-    }
-
     static Verdict covers(ValueSet set, long least, long greatest) {
         return set instanceof LongSet intervals
                 ? intervals.covers(least, greatest)

@@ -111,16 +111,22 @@ public final class ScanSizes {
         }
         Column key = table(join.otherScan()).column(join.otherColumnId());
         Column link = table(child).column(join.columnId());
-        ColumnStats bounds = IntStream.range(0, parents.pages().size())
-                .mapToObj(page -> parents.pages().statistics(page).stats(key))
-                .reduce((one, other) -> one.merge(other, key.type()))
-                .orElse(null);
+        long least = Long.MAX_VALUE;
+        for (int page = 0; page < parents.pages().size(); page++) {
+            least = Math.min(
+                    least,
+                    parents.pages().statistics(page).stats(key).min() instanceof Value.OfLong(long min)
+                            ? min
+                            : Long.MIN_VALUE);
+        }
         return PageFinder.ofTenants(
                 index.viewWithoutTail(),
                 tenants,
-                bounds != null && link.type().isLong() && bounds.min() instanceof Value.OfLong least
+                ValueOrder.of(key.type()) == ValueOrder.INTEGERS && ValueOrder.of(link.type()) == ValueOrder.INTEGERS
                         ? new Predicate.Within(
-                                link, ValueSet.range(ValueOrder.of(link.type()), new Filter.Bound(least, true), null))
+                                link,
+                                ValueSet.range(
+                                        ValueOrder.INTEGERS, new Filter.Bound(new Value.OfLong(least), true), null))
                         : Predicate.All.TRUE);
     }
 

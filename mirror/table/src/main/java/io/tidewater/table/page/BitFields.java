@@ -4,6 +4,7 @@ import io.tidewater.table.codec.ByteOutput;
 import io.tidewater.table.codec.Words;
 import io.tidewater.table.vector.BulkLoops;
 import java.util.Arrays;
+import java.util.stream.IntStream;
 
 /** Unsigned numbers of one width, end to end from the lowest bit. One load of eight bytes gives any of them. */
 final class BitFields {
@@ -12,6 +13,13 @@ final class BitFields {
 
     /** A wider field could straddle nine bytes. */
     private static final int MOST_UNALIGNED_BITS = 56;
+
+    /** By their width, the lowest bit of each field of a load. */
+    private static final long[] LOWEST_BITS = IntStream.rangeClosed(0, MOST_UNALIGNED_BITS)
+            .mapToLong(width -> IntStream.range(0, perLoad(width))
+                    .mapToLong(field -> 1L << (field * width))
+                    .sum())
+            .toArray();
 
     private BitFields() {}
 
@@ -79,6 +87,21 @@ final class BitFields {
         for (; done < count; done++) {
             into[at + done] = base + get(bytes, start, done * width, mask);
         }
+    }
+
+    /** How many fields {@link #sumOfLoad} adds. */
+    static int perLoad(int width) {
+        return MOST_UNALIGNED_BITS / Math.max(width, 1);
+    }
+
+    /** Of narrow fields from one on, by counting their first bits, then their second, and so on. */
+    static int sumOfLoad(byte[] bytes, int start, int field, int width) {
+        long word = get(bytes, start, field * width, -1);
+        int sum = 0;
+        for (int bit = 0; bit < width; bit++) {
+            sum += Long.bitCount(word & (LOWEST_BITS[width] << bit)) << bit;
+        }
+        return sum;
     }
 
     /** The field that begins so many bits after a byte. */

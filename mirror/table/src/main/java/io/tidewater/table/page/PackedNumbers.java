@@ -68,14 +68,12 @@ public final class PackedNumbers {
             return 1;
         }
         int count = stretchCount(block);
-        BitFields.unpack(bytes, firsts(block), width(block), least(block), count, firstValues, 0);
-        int lengths = data(block) + STRETCHES_HEAD_BYTES;
-        int lengthWidth = lengthWidth(block);
-        long mask = BitFields.mask(lengthWidth);
+        BitFields.unpack(bytes, data(block) + STRETCHES_HEAD_BYTES, lengthWidth(block), 1, count, firstValues, 0);
         for (int i = 0, end = 0; i < count; i++) {
-            end += 1 + (int) BitFields.get(bytes, lengths, i * lengthWidth, mask);
+            end += (int) firstValues[i];
             ends[i] = end;
         }
+        BitFields.unpack(bytes, firsts(block), width(block), least(block), count, firstValues, 0);
         return count;
     }
 
@@ -128,8 +126,25 @@ public final class PackedNumbers {
         int lengthWidth = lengthWidth(block);
         long lengthMask = BitFields.mask(lengthWidth);
         long step = step(block);
+        int leap = BitFields.perLoad(lengthWidth);
+        int lastLeap = stretchCount(block) - leap;
         for (int stretch = 0, first = 0, i = 0; i < count; stretch++) {
-            int end = first + 1 + (int) BitFields.get(bytes, lengths, stretch * lengthWidth, lengthMask);
+            // The stretches before the next row are passed over many at a time, and then without a look at their
+            // values.
+            for (int passed;
+                    stretch < lastLeap
+                            && chosen[i] - first >= leap
+                            && (passed = leap + BitFields.sumOfLoad(bytes, lengths, stretch, lengthWidth))
+                                    <= chosen[i] - first;
+                    stretch += leap) {
+                first += passed;
+            }
+            int end;
+            while ((end = first + 1 + (int) BitFields.get(bytes, lengths, stretch * lengthWidth, lengthMask))
+                    <= chosen[i]) {
+                first = end;
+                stretch++;
+            }
             long origin = least + BitFields.get(bytes, firsts, stretch * width, mask) - step * first;
             for (; i < count && chosen[i] < end; i++) {
                 into[at + i] = origin + step * chosen[i];

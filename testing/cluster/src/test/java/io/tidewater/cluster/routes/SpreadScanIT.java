@@ -46,11 +46,16 @@ class SpreadScanIT {
 
             until(
                     "both nodes take shares",
-                    () -> plan(cluster, source)
+                    () -> plan(cluster, source, "")
                             .contains("Route: Java, spread over 2 query nodes by key ranges of lines"));
             compare(cluster, source, random, 20);
             assertThat(gauge(cluster, "query-1", "spread_queries_total")).isEqualTo(20);
             assertThat(gauge(cluster, "query-2", "spread_parts_total")).isPositive();
+            until(
+                    "EXPLAIN ANALYZE shows the other node's share",
+                    () -> plan(cluster, source, "ANALYZE")
+                            .toString()
+                            .matches(".*Share of query-2: keys=50%.*Steps on this node:.*Read lines.*"));
 
             ProcessHandle worker = ProcessHandle.of((long) gauge(cluster, "query-2", Gauges.WORKER_PID))
                     .orElseThrow();
@@ -62,9 +67,9 @@ class SpreadScanIT {
         }
     }
 
-    private static List<String> plan(TestCluster cluster, Connection source) {
+    private static List<String> plan(TestCluster cluster, Connection source, String options) {
         try (Connection live = cluster.mirrorAfter("live", source)) {
-            return rows(live, "EXPLAIN SELECT sum(amount), max(big) FROM lines");
+            return rows(live, "EXPLAIN " + options + " SELECT sum(amount), max(big) FROM lines");
         } catch (SQLException e) {
             throw new IllegalStateException(e);
         }
