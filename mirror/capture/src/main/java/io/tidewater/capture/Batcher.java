@@ -40,7 +40,12 @@ final class Batcher {
 
     /** Takes one source's commits, in their order, with no other's between them. Returns the position of the last. */
     synchronized Position addAll(int source, List<WholeCommit> commits) {
-        commits.forEach(commit -> add(source, commit));
+        try {
+            commits.forEach(commit -> add(source, commit));
+        } catch (RuntimeException e) {
+            publisher.fail(e); // Part of a commit may be in the batch, which other sources would go on to publish.
+            throw e;
+        }
         return numbering.head().position();
     }
 

@@ -20,7 +20,6 @@ import io.tidewater.table.shard.UnitedTables;
 import io.tidewater.table.source.SourceMark;
 import io.tidewater.table.source.SourceScope;
 import io.tidewater.table.state.AppliedReader;
-import io.tidewater.table.state.Progress;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -281,14 +280,14 @@ public final class Capture {
         }
         var pipeline = new Pipeline(environment, store, sources, options, writer, fence);
         List<SourceReader> readers = new ArrayList<>();
+        var applied = new AppliedRows(environment, new AppliedReader(environment, store, mirror));
         for (SourceScope scope : listed) {
-            var applied = new AppliedReader(environment, store, mirror);
             var reader = new SourceReader(
                     environment,
                     scope,
                     requireNonNull(sources.get(scope.number())),
                     pipeline.stagesFor(listed.size(), shards),
-                    () -> rowsOf(scope, applied.poll()));
+                    () -> applied.of(scope));
             readers.add(reader);
             // The last epoch's reader may still be waiting for the database.
             CompletableFuture<?> earlier =
@@ -303,11 +302,5 @@ public final class Capture {
                             environment.io()));
         }
         return new Running(pipeline, Optional.empty(), readers, unlisted, departures);
-    }
-
-    private static long rowsOf(SourceScope source, Progress applied) {
-        return SourceMark.among(applied.head().sources(), source.number())
-                .map(SourceMark::rows)
-                .orElse(source.isFirst() ? applied.totalRows() : 0L);
     }
 }

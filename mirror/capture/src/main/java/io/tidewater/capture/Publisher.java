@@ -146,6 +146,12 @@ final class Publisher {
         return quorumLost ? Optional.of(Capture.NO_QUORUM) : writer.trouble();
     }
 
+    /** Nothing more is published, and {@link #isIdle} throws. */
+    void fail(RuntimeException cause) {
+        stop();
+        tail = CompletableFuture.failedFuture(cause);
+    }
+
     void stop() {
         stopped = true;
     }

@@ -71,6 +71,9 @@ final class ShardSink implements ChangeSink {
         final Map<Integer, TableSchema> defined = new TreeMap<>();
         final Map<Integer, Boolean> copying = new TreeMap<>();
         final Set<Integer> dropped = new TreeSet<>();
+        /** The united tables of those. */
+        final Set<Integer> vacated = new HashSet<>();
+
         final SetMultimap<Integer, MissedChanges> missed = LinkedHashMultimap.create();
         final List<AttributeChange> described = new ArrayList<>();
 
@@ -83,6 +86,7 @@ final class ShardSink implements ChangeSink {
             defined.putAll(later.defined);
             copying.putAll(later.copying);
             dropped.addAll(later.dropped);
+            vacated.addAll(later.vacated);
             missed.putAll(later.missed);
             described.addAll(later.described);
         }
@@ -129,26 +133,31 @@ final class ShardSink implements ChangeSink {
         }
         draft.touched.add(table.id());
         rows.extend(row, offset, length, table.columns().size());
-        sink.row(transaction, layoutOf(table), table.id(), operation, rows.buffer(), 0, rows.length());
+        sink.row(transaction, layoutOf(table, draft), table.id(), operation, rows.buffer(), 0, rows.length());
     }
 
     @SuppressWarnings("ReferenceEquality") // A source keeps one object for each version.
-    private TableSchema layoutOf(TableSchema table) {
+    private TableSchema layoutOf(TableSchema table, Draft draft) {
         Layout known = layouts.get(table.id());
         if (known == null || (known.own != table && !known.own.equals(table))) {
-            known = new Layout(table, tables.layout(claim(table), table));
+            known = new Layout(table, tables.layout(claim(table, draft), table));
             layouts.put(table.id(), known);
         }
         return known.stored;
     }
 
-    private ShardTable claim(TableSchema table) {
+    private ShardTable claim(TableSchema table, Draft draft) {
         if (!shard.hasId(table.id()) || SourceScope.isUnited(table.id())) {
             throw new UserError("It has used up the ids for its tables. Make a new mirror.");
         }
         boolean isNewCopy = Grants.firstId(table) != table.id() && !committed.containsKey(table.id());
         Set<Integer> lost = isNewCopy && !layouts.containsKey(table.id()) ? stored.lostTables() : Set.of();
-        return tables.claim(shard.number(), table, lost::contains);
+        // What another open transaction has dropped may keep its place.
+        Set<Integer> vacating = open.values().stream()
+                .filter(other -> !other.equals(draft))
+                .flatMap(other -> other.vacated.stream())
+                .collect(Collectors.toSet());
+        return tables.claim(shard.number(), table, Sets.union(lost, vacating)::contains);
     }
 
     @Override
@@ -166,7 +175,7 @@ final class ShardSink implements ChangeSink {
         if (table.attributes().get(LostLog.OF_TABLE).isPresent()) {
             draft.missed.put(table.id(), MissedChanges.WHILE_UNWATCHED);
         }
-        var _ = layoutOf(table);
+        var _ = layoutOf(table, draft);
     }
 
     @Override
@@ -175,7 +184,7 @@ final class ShardSink implements ChangeSink {
         draft.touched.add(tableId);
         draft.dropped.add(tableId);
         layouts.remove(tableId);
-        tables.withdraw(tableId);
+        tables.withdraw(tableId).ifPresent(member -> draft.vacated.add(member.table()));
     }
 
     /** The united table keeps its feed anyway. */

@@ -40,14 +40,14 @@ final class Placement {
     private final int shard;
     private final ShardTables claimed;
     private final Tables tables;
-    private final IntPredicate isLost;
+    private final IntPredicate isBarred;
 
-    /** @param isLost of united tables */
-    Placement(int shard, ShardTables claimed, Tables tables, IntPredicate isLost) {
+    /** @param isBarred of the united tables that no new table may join */
+    Placement(int shard, ShardTables claimed, Tables tables, IntPredicate isBarred) {
         this.shard = shard;
         this.claimed = claimed;
         this.tables = tables;
-        this.isLost = isLost;
+        this.isBarred = isBarred;
     }
 
     /** For a table that has no rows yet. */
@@ -55,7 +55,7 @@ final class Placement {
         Map<Integer, Long> votes = votesForTable(own);
         // Only a new copy may share a place with another table of its shard, since the same commit drops that.
         votes.keySet()
-                .removeIf(table -> isLost.test(table)
+                .removeIf(table -> isBarred.test(table)
                         || claimed.in(table).stream()
                                 .anyMatch(
                                         it -> it.shard() == shard && Grants.firstId(it.own()) != Grants.firstId(own)));

@@ -102,8 +102,8 @@ public final class UnitedTables {
     }
 
     /** Gives a version of a shard's table a place for all its columns. */
-    public synchronized ShardTable claim(int shard, TableSchema own, IntPredicate isLost) {
-        var placement = new Placement(shard, claimed, numbers, isLost);
+    public synchronized ShardTable claim(int shard, TableSchema own, IntPredicate isBarred) {
+        var placement = new Placement(shard, claimed, numbers, isBarred);
         ShardTable member = claimed.get(own.id())
                 .map(known -> placement.extended(known, own))
                 .orElseGet(() -> placement.ofNew(own));
@@ -111,9 +111,12 @@ public final class UnitedTables {
         return member;
     }
 
-    public synchronized void withdraw(int ownTable) {
+    /** Returns the claim that it has ended. */
+    public synchronized Optional<ShardTable> withdraw(int ownTable) {
+        Optional<ShardTable> ended = claimed.get(ownTable);
         claimed.remove(ownTable);
         generation++;
+        return ended;
     }
 
     /** Claims again what a transaction that has failed had changed. */
