@@ -9,6 +9,7 @@ import java.net.URI;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
+import java.util.List;
 import java.util.Optional;
 import java.util.Properties;
 
@@ -17,6 +18,10 @@ public final class ChaosCluster {
     private ChaosCluster() {}
 
     public static Endpoints endpoints(ClusterConfig config) {
+        return endpoints(config, "");
+    }
+
+    private static Endpoints endpoints(ClusterConfig config, String source) {
         var addresses = new Addresses(config);
         return new Endpoints() {
             @Override
@@ -25,13 +30,29 @@ public final class ChaosCluster {
             }
 
             @Override
+            public String sourceName() {
+                return source;
+            }
+
+            @Override
+            public List<Endpoints> further() {
+                return config.forSource(source).furtherSources().stream()
+                        .map(name -> endpoints(config, name))
+                        .toList();
+            }
+
+            @Override
             public Connection source(Properties options) throws SQLException {
-                return addresses.connectToSource(options);
+                return new Addresses(config.forSource(source)).connectToSource(options);
             }
 
             @Override
             public Connection mirror(NodeSpec node, String database, Properties options) throws SQLException {
-                return DriverManager.getConnection(addresses.mirrorJdbcUrl(database, node), options);
+                var all = (Properties) options.clone();
+                if (!source.isEmpty()) {
+                    all.setProperty("currentSchema", source);
+                }
+                return DriverManager.getConnection(addresses.mirrorJdbcUrl(database, node), all);
             }
 
             @Override

@@ -183,18 +183,36 @@ public final class ChaosCommand implements Callable<Integer> {
         if (duration == null) {
             throw new UserError("--config needs --duration.");
         }
+        requireNoShards(!config.shards().isEmpty());
         Files.createDirectories(dir);
-        try (var recorder = new Recorder(historyFile())) {
+        var recorder = new Recorder(historyFile());
+        try (recorder) {
             Exercise exercise = Exercise.start(ChaosCluster.endpoints(config), recorder, load(), false);
             System.out.printf("Recording for %d s. Heal all faults by then.%n", duration.toSeconds());
             Environment.SYSTEM.sleep(duration);
             exercise.recover(List::of);
             exercise.finish();
         }
-        return Report.print(History.read(historyFile()), System.out);
+        return check(recorder.files());
+    }
+
+    private static void requireNoShards(boolean hasShards) {
+        if (hasShards) {
+            throw new UserError(
+                    "Its model of a table knows one writer's order, so it cannot check shards. Give the databases as --source NAME=URL.");
+        }
+    }
+
+    /** Each source has a history. The first's comes last, unless another fails, so that the last line tells of a failure. */
+    private static boolean check(List<Path> histories) {
+        return histories.reversed().stream().allMatch(file -> {
+            System.out.println(file);
+            return Report.print(History.read(file), System.out);
+        });
     }
 
     private boolean harm() throws IOException, SQLException {
+        requireNoShards(!shape.shards.isEmpty());
         Optional<Network> network = isolate.network();
         LocalCluster plain = LocalCluster.prepare(dir, shape.plan().withDefaults(Map.of(), SETTINGS));
         Path scratch = plain.dir().resolve("faults");
@@ -226,7 +244,8 @@ public final class ChaosCommand implements Callable<Integer> {
                 "Seed %d. Starting %d nodes in %s.%n",
                 seed, cluster.config().nodes().size(), cluster.dir());
         cluster.up();
-        try (var recorder = new Recorder(historyFile())) {
+        var recorder = new Recorder(historyFile());
+        try (recorder) {
             Exercise exercise = Exercise.start(ChaosCluster.endpoints(cluster.config()), recorder, load(), true);
             long begun = System.nanoTime();
             new Nemesis(testbed, exercise, recorder, System.out)
@@ -234,7 +253,7 @@ public final class ChaosCommand implements Callable<Integer> {
             exercise.finish();
         }
         cluster.killAll();
-        boolean passed = Report.print(History.read(historyFile()), System.out);
+        boolean passed = check(recorder.files());
         if (passed) {
             testbed.volumes().ifPresent(volumes -> cluster.config().nodes().forEach(volumes::unmount));
             for (Path disks : List.of(

@@ -40,10 +40,12 @@ final class CatalogClient implements AutoCloseable {
     }
 
     private final URI catalog;
+    private final String schema;
     private final String bearer;
     private final HttpClient http;
 
-    CatalogClient(ClusterConfig config, URI catalog) {
+    CatalogClient(ClusterConfig config, URI catalog, String schema) {
+        this.schema = schema;
         this.catalog = catalog;
         bearer = "Bearer " + config.secret(Secret.CATALOG_TOKEN);
         HttpClient.Builder client = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1);
@@ -59,8 +61,8 @@ final class CatalogClient implements AutoCloseable {
     }
 
     Table load(String prefix, String name) {
-        JsonNode reply = ask("/v1/%s/namespaces/public/tables/%s"
-                .formatted(prefix, URLEncoder.encode(name, StandardCharsets.UTF_8)));
+        JsonNode reply = ask("/v1/%s/namespaces/%s/tables/%s"
+                .formatted(prefix, schema, URLEncoder.encode(name, StandardCharsets.UTF_8)));
         var metadata =
                 TableMetadataParser.fromJson(reply.get("metadata-location").asText(), reply.get("metadata"));
         return new BaseTable(new StaticTableOperations(metadata, new Files(reply.get("config"))), name);

@@ -6,12 +6,19 @@ import io.tidewater.base.Role;
 import java.net.URI;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.List;
 import java.util.Optional;
 import java.util.Properties;
 
 /** How clients reach the cluster under test. */
 public interface Endpoints {
     ClusterConfig config();
+
+    /** The name of the source that its clients write to, and whose tables they read. Empty for the first. */
+    String sourceName();
+
+    /** The same cluster for the clients of each further source. */
+    List<Endpoints> further();
 
     /** Connects to the source's leader. */
     Connection source(Properties options) throws SQLException;

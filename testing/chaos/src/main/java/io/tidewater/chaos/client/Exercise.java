@@ -23,7 +23,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 
-/** The clients' side of a run: makes the tables, runs the traffic, waits for recovery, and reads how it all ended. */
+/** The clients' side of a run: makes the tables, runs the traffic, waits for recovery, and reads how it all ended. Each further source has one of its own. */
 public final class Exercise {
     /** A healed cluster that has not recovered by then is wedged. */
     private static final Duration PATIENCE = Duration.ofMinutes(2);
@@ -33,6 +33,7 @@ public final class Exercise {
     private final Endpoints endpoints;
     private final Recorder recorder;
     private final Traffic traffic;
+    private final List<Exercise> further = new ArrayList<>();
 
     private Exercise(Endpoints endpoints, Recorder recorder, Traffic.Load load) {
         this.endpoints = endpoints;
@@ -48,6 +49,13 @@ public final class Exercise {
         recorder.add(new Event.Setup(load.seed(), builtIn, faultsRecorded, bound));
         var exercise = new Exercise(endpoints, recorder, load);
         exercise.prepare(load.giantRows());
+        for (Endpoints source : endpoints.further()) {
+            exercise.further.add(start(
+                    source,
+                    recorder.of(source.sourceName()),
+                    load.withSeed(load.seed() + 1 + exercise.further.size()),
+                    faultsRecorded));
+        }
         exercise.traffic.start();
         return exercise;
     }
@@ -87,7 +95,8 @@ public final class Exercise {
                 awaitRecovery(() -> revive.get().forEach(node -> failures.add(node + " had stopped by itself.")));
         wedge.ifPresent(failures::add);
         recorder.add(new Event.Recovery(start, recorder.now(), failures));
-        return wedge.isEmpty();
+        long stuck = further.stream().filter(other -> !other.recover(revive)).count();
+        return wedge.isEmpty() && stuck == 0;
     }
 
     private Optional<String> awaitRecovery(Runnable meanwhile) {
@@ -110,6 +119,7 @@ public final class Exercise {
 
     /** Stops the traffic, settles every unknown outcome, and reads everything once more. */
     public void finish() {
+        further.forEach(Exercise::finish);
         traffic.stop();
         long start = recorder.now();
         List<String> failures = new ArrayList<>();

@@ -54,7 +54,8 @@ final class IcebergReader implements AutoCloseable {
 
     IcebergReader(Endpoints endpoints, Recorder recorder, NodeSpec node, URI uri) {
         this.recorder = recorder;
-        catalog = new CatalogClient(endpoints.config(), uri);
+        catalog = new CatalogClient(
+                endpoints.config(), uri, endpoints.sourceName().isEmpty() ? "public" : endpoints.sourceName());
         session = new Session(0, node.name(), Session.ICEBERG, false);
     }
 

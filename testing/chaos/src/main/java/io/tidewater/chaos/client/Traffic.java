@@ -34,7 +34,11 @@ public final class Traffic {
      * @param noteBytes the bound on the values that small transactions write, and that their updates leave alone
      * @param dashboards whether panels are asked too, and DDL is rare enough for maintained queries to last
      */
-    public record Load(long seed, int rate, long giantRows, int noteBytes, boolean dashboards) {}
+    public record Load(long seed, int rate, long giantRows, int noteBytes, boolean dashboards) {
+        Load withSeed(long other) {
+            return new Load(other, rate, giantRows, noteBytes, dashboards);
+        }
+    }
 
     private static final Duration SMALL_PATIENCE = Duration.ofSeconds(5);
     private static final Duration GIANT_PATIENCE = Duration.ofSeconds(30);
@@ -248,7 +252,11 @@ public final class Traffic {
     }
 
     /** A client for each node, which asks no other; or three that race on an outside service. */
+    /** The store's clients are those of the first source, since others would use the same keys. */
     private List<S3Location> eachStoreNode() {
+        if (!endpoints.sourceName().isEmpty()) {
+            return List.of();
+        }
         S3Location all = S3Location.of(endpoints.config());
         return all.endpoints().size() < 2
                 ? List.of(all, all, all)
