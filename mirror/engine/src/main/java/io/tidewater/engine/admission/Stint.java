@@ -13,6 +13,9 @@ final class Stint implements AutoCloseable {
     private static final ThreadLocal<@Nullable Stint> CURRENT = new ThreadLocal<>();
     private static final long REPORT_NANOS = 1_000_000;
 
+    /** Yielding each millisecond halves a thread's share of a busy core, which a panel that is nearly done cannot afford. */
+    private static final long YIELDING_NANOS = 32 * Seat.SMALL_NANOS;
+
     final Seat seat;
     private final Scheduler scheduler;
     private final Effort effort;
@@ -53,7 +56,7 @@ final class Stint implements AutoCloseable {
     /** A small query wakes several threads on its way, and the kernel would keep each behind this one for milliseconds. */
     @SuppressWarnings("ThreadPriorityCheck")
     void letWakingThreadsPass() {
-        if (!isInBackground && seat.hasPlace && effort.remainingNanos() >= Seat.SMALL_NANOS) {
+        if (!isInBackground && seat.hasPlace && effort.remainingNanos() >= YIELDING_NANOS) {
             Thread.yield();
         }
     }
