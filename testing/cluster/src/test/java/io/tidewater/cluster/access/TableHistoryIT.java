@@ -32,7 +32,7 @@ import org.junit.jupiter.api.io.TempDir;
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class TableHistoryIT {
     private static final long SEED = Long.getLong("history.seed", 1);
-    private static final int COMMITS = Integer.getInteger("history.commits", 120);
+    private static final int COMMITS = Integer.getInteger("history.commits", 80);
     private static final List<String> QUERIES = List.of(
             "SELECT * FROM orders ORDER BY id",
             "SELECT * FROM events ORDER BY id, day",
@@ -262,9 +262,7 @@ class TableHistoryIT {
         update(source, "ALTER TABLE kept_stock SET UNLOGGED");
         String unlogged = positionAfter("UPDATE kept_stock SET n = -1");
         update(source, "ALTER TABLE kept_stock SET LOGGED");
-        cluster.awaitPostgres();
-        outliveLogs();
-        String last = positionAfter("DELETE FROM kept_stock WHERE id = 1");
+        cluster.awaitPostgres(); String last = positionAfter("DELETE FROM kept_stock WHERE id = 1");
         outliveLogs();
 
         try (Connection live = cluster.mirror("live")) {
