@@ -251,8 +251,7 @@ public final class Traffic {
         return true;
     }
 
-    /** A client for each node, which asks no other; or three that race on an outside service. */
-    /** The store's clients are those of the first source, since others would use the same keys. */
+    /** A client for each node, which asks no other; or three that race on an outside service. A further source has none. */
     private List<S3Location> eachStoreNode() {
         if (!endpoints.sourceName().isEmpty()) {
             return List.of();
