@@ -19,7 +19,7 @@ Until it is released, format 5 may change in place. Formats 1 to 4 each have a s
 [They are built](several-sources.md). An entry's payload goes on after the voided objects, and a watermark lists each source's own position. A mirror with one source has neither, so its payloads are those of format 4.
 The first source's cursor stays where it was. Moving it into the list would be tidier, but then every entry would have two layouts, for no gain.
 
-Shards are not built. Each shard's table is to be a stored table, with an attribute that names the shard, and the plan unites them.
+[Shards](shards.md) need only attributes. They share ordinary tables, whose keys end with the shard.
 
 ## Room for the past
 

@@ -38,6 +38,7 @@ The source's own readers get its tables back under their first names, so copies 
 
 SQL is rewritten by tokens. A qualifier is a schema unless the same word also stands alone in the text, as an alias or a table's name must. Where it is both, as in `sales.sales`, its neighbours decide.
 A wrong guess must not read another source's table, so a further source's function may name only its own schemas. The companion checks that too: it once ran what the translator had refused.
+That check missed one case: in a source `billing`, a schema `billing` that was taken for an alias meant the source's `public`. Such a word must now stand where only a value can, or the text is refused.
 
 A function's path is worked out at each call. At first, capture wrote the database's default into every function and dropped `$user`. That gave wrong answers in a role's own schema, and beneath a function with a path of its own.
 The first source's functions pass over further schemas, and so does a session's `$user`. Otherwise a role named `billing` read that source's `accounts`, and a policy's function let `billing.members` open the first source's rows.
@@ -71,8 +72,10 @@ The trial also showed a wrong answer. A further source's `citext` compared as te
 
 A later trial failed a further source over to a standby that lacked a commit and the slot. It alone was copied again.
 
+`chaos` gives each source its own clients and history. One run with two sources and six faults of capture and apply passed all its checks for both.
+
 Not tried: a restored bucket, and the rate that one capture node can follow over several sources.
 
 ## Not built
 
-Shards. Exclusions for a further source, so any exclusion refuses one. Bulletins of a further source's access: while its commits are held up, a revocation takes effect when its record lapses. Beginning again from logs that do not fit each other.
+Exclusions for a further source, so any exclusion refuses one. Bulletins of a further source's access: while its commits are held up, a revocation takes effect when its record lapses. Beginning again from logs that do not fit each other.

@@ -376,6 +376,10 @@ final class SourcesSimulation {
                             scan(snapshot, table.schema(), false, table.schema().columns()),
                             table.values(),
                             "a table of " + member.scope);
+                    // The audit reads the shard's own feed. Each row has come by an entry there.
+                    List<Column> key = table.schema().keyColumns();
+                    assertThat(scan(snapshot, table.schema(), true, key))
+                            .containsAll(scan(snapshot, table.schema(), false, key));
                 } else {
                     check(snapshot, table);
                 }

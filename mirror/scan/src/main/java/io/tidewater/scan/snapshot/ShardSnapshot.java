@@ -2,7 +2,6 @@ package io.tidewater.scan.snapshot;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.base.Preconditions;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Streams;
@@ -15,6 +14,7 @@ import io.tidewater.scan.ScanRequest;
 import io.tidewater.scan.split.Split;
 import io.tidewater.table.codec.Words;
 import io.tidewater.table.filter.Filter;
+import io.tidewater.table.metalog.ChangeColumns;
 import io.tidewater.table.schema.Attributes;
 import io.tidewater.table.schema.Column;
 import io.tidewater.table.schema.ColumnType;
@@ -35,6 +35,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.IntFunction;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -102,7 +103,7 @@ final class ShardSnapshot implements Snapshot {
     }
 
     private Scan scan(ScanRequest request, Cancellation cancellation) {
-        Preconditions.checkArgument(!request.feed(), "A shard's table has no feed of its own");
+
         TableSchema table = own.table(request);
         own.requireOpen(table);
         ShardTable member = memberOf(table.id());
@@ -110,12 +111,19 @@ final class ShardSnapshot implements Snapshot {
                 .filter(it -> it.id() == member.table())
                 .findAny()
                 .orElseThrow();
-        var translated = ScanRequest.of(
+        IntFunction<Column> columns = id -> ChangeColumns.ALL.stream()
+                .filter(change -> change.id() == id)
+                .findAny()
+                .orElseGet(() -> stored.column(member.slot(id).id()).orElseThrow());
+        var translated = new ScanRequest(
                 member.table(),
-                request.columnIds().stream().map(id -> member.slot(id).id()).toList(),
-                Filter.and(translated(request.filter(), member, stored), ownRows));
+                request.feed(),
+                request.columnIds().stream().map(id -> columns.apply(id).id()).toList(),
+                Filter.and(translated(request.filter(), columns), ownRows),
+                null,
+                List.of());
         List<ColumnType> types = request.columnIds().stream()
-                .map(id -> table.column(id).orElseThrow().type())
+                .map(id -> table.column(id).orElseGet(() -> columns.apply(id)).type())
                 .toList();
         return new Narrowed(united.scan(List.of(translated), cancellation).getFirst(), types);
     }
@@ -124,14 +132,14 @@ final class ShardSnapshot implements Snapshot {
         return requireNonNull(members.get(tableId));
     }
 
-    private static Filter translated(Filter filter, ShardTable member, TableSchema stored) {
+    /** @param columns gives the stored column for one of the shard's ids */
+    private static Filter translated(Filter filter, IntFunction<Column> columns) {
         return switch (filter) {
             case Filter.And(List<Filter> terms) ->
-                new Filter.And(Lists.transform(terms, term -> translated(term, member, stored)));
+                new Filter.And(Lists.transform(terms, term -> translated(term, columns)));
             case Filter.Or(List<Filter> terms) ->
-                new Filter.Or(Lists.transform(terms, term -> translated(term, member, stored)));
-            case Filter.OnColumn test ->
-                on(stored.column(member.slot(test.columnId()).id()).orElseThrow(), test);
+                new Filter.Or(Lists.transform(terms, term -> translated(term, columns)));
+            case Filter.OnColumn test -> on(columns.apply(test.columnId()), test);
         };
     }
 

@@ -58,7 +58,7 @@ class SourcePathsIT {
                     expect(all, owner, "SELECT sold_looped()", "300");
                     expect(all, owner, "SELECT billing.sold_looped()", "0A000");
                     expect(all, owner, "SELECT listed(), billing.listed()", "300|700");
-                    expect(all, owner, "SELECT billing.alone()", "0A000");
+                    expect(all, owner, "SELECT alone(), billing.alone()", "300|700");
 
                     expect(all, namesake, "SELECT balance, total() FROM accounts", "3|3");
                     expect(all, namesake, "SELECT org FROM public.docs", "3");
