@@ -51,6 +51,12 @@ In the first run with these masks and descriptions, at 5,000 and 10,000 tenants'
 - **The join by `updated_at` still fails.** One run read 3.2 billion rows. Each of about a hundred runs of amended line items spans all old keys, so every node reads the key column of all their sparse row groups. Only apply's key runs could spare that, and query nodes do not read them.
 - A list of 100 keys fetched 70 MB, for the same reason. Such a list now fetches only keys ahead, and teaches the warmer nothing else. In the harness that took it from 244 ms of processor time to 179.
 
+## A node that stayed stuck
+
+Started empty under the peak, one node of eight timed out nearly all its tenants for 140 s. The thread that follows the tails had used 3 s where it needs about 30, and the tails held 1.7 GB where the others' held 0.4.
+Queries were appending instead. One that does so holds the tail's turn, and after each wait must queue for a core behind all cheaper queries, which then wait for it. So do the threads that trim the tail and adopt versions.
+Now another thread appends for such a query, and goes on if that is cancelled. **This is read from one profile and one dump, taken as the node recovered. It was not reproduced.** For a query that already runs at low priority, that thread does too.
+
 ## Not settled
 
 The first lookup by key took 0.9 s in the harness, so the 10 s of the full size are unexplained. By arithmetic it opens about 180 files there.

@@ -80,7 +80,7 @@ final class TableTail {
         };
         if (!serves.getAsBoolean()) {
             indexIds.add(index.id());
-            turn.take(caches.storage().environment(), serves, () -> extend(tables, index));
+            turn.takeForQuery(caches.storage().environment(), serves, () -> extend(tables, index));
         }
         Tail known = tail;
         return known != null && known.layout().serves(schema, index) ? known : null;
@@ -93,7 +93,7 @@ final class TableTail {
     void follow(TablesAtBatch head) {
         Tail known = tail;
         if (known != null && known.through() < head.batch()) {
-            turn.take(caches.storage().environment(), () -> false, () -> extend(head, null));
+            turn.take(caches.storage().environment(), () -> extend(head, null));
         }
     }
 
@@ -204,7 +204,7 @@ final class TableTail {
         }
         long batch = Math.max(overdue, needed);
         if (batch > floor) {
-            turn.take(caches.storage().environment(), () -> false, () -> {
+            turn.take(caches.storage().environment(), () -> {
                 TailWriter open = writer;
                 if (open != null && batch <= open.through()) {
                     floor = Math.max(floor, batch);

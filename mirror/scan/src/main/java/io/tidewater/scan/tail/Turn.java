@@ -13,20 +13,58 @@ import org.jspecify.annotations.Nullable;
 final class Turn {
     private final AtomicReference<@Nullable CompletableFuture<@Nullable Void>> running = new AtomicReference<>();
 
-    /** @param isDone is asked whenever the thread whose turn it is reports progress, and spares the work */
-    void take(Environment environment, BooleanSupplier isDone, Runnable work) {
+    /** Does the work on this thread, which must be no query's. */
+    void take(Environment environment, Runnable work) {
+        if (await(environment, () -> false)) {
+            run(work);
+        }
+    }
+
+    /**
+     * Has another thread do the work. A query must queue for a core after each wait, behind all cheaper ones, and with the turn it
+     * would keep those waiting.
+     *
+     * @param isDone is asked whenever the thread whose turn it is reports progress, and spares the work
+     */
+    void takeForQuery(Environment environment, BooleanSupplier isDone, Runnable work) {
+        if (await(environment, isDone)) {
+            CompletableFuture<Void> done;
+            try {
+                done = CompletableFuture.runAsync(() -> run(work), environment.io());
+            } catch (RuntimeException | Error e) {
+                end();
+                throw e;
+            }
+            Waits.until(environment, done);
+            Waits.outcome(done);
+        }
+    }
+
+    /** Returns whether it has got the turn. */
+    private boolean await(Environment environment, BooleanSupplier isDone) {
         var mine = new CompletableFuture<@Nullable Void>();
         for (CompletableFuture<@Nullable Void> other; (other = running.compareAndExchange(null, mine)) != null; ) {
             if (isDone.getAsBoolean()) {
-                return;
+                return false;
             }
             Waits.until(environment, other);
+            if (isDone.getAsBoolean()) {
+                return false;
+            }
         }
+        return true;
+    }
+
+    private void run(Runnable work) {
         try {
             work.run();
         } finally {
-            requireNonNull(running.getAndSet(null)).complete(null);
+            end();
         }
+    }
+
+    private void end() {
+        requireNonNull(running.getAndSet(null)).complete(null);
     }
 
     /** For the thread whose turn it is. */
