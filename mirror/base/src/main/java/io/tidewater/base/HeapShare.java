@@ -11,12 +11,12 @@ public enum HeapShare {
     CLIENTS(15),
     MAINTAINED_QUERIES(16),
     TRANSLATIONS(5),
-    RESULT_CACHE(4),
+    RESULT_CACHE(2),
     /** What the cache outside the heap keeps on it. */
     PIECE_HANDLES(4),
     /** The long arrays that runs in Java borrow in turn. */
     LENT_ARRAYS(3),
-    ICEBERG_VERSIONS(3),
+    ICEBERG_VERSIONS(2),
     ICEBERG_FOOTERS(0.5),
     REGULAR_EXPRESSIONS(1),
     WATCHED_PARAMETERS(1),

@@ -251,7 +251,7 @@ public final class Settings {
     public static final Setting<OptionalLong> QUERY_RESULT_CACHE = add(
             "query.result_cache",
             "auto",
-            "Heap for answers that are reused while their tables stay the same. `auto` is 4% of `query.heap` up to 64 MB, and `0` turns that off.",
+            "Heap for answers that are reused while their tables stay the same. `auto` is 2% of `query.heap` up to 64 MB, and `0` turns that off.",
             text -> text.equals("auto") ? OptionalLong.empty() : OptionalLong.of(Units.bytes(text)));
 
     // Query nodes: the companion

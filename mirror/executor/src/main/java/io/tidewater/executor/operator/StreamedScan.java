@@ -21,7 +21,7 @@ final class StreamedScan implements Folding.Folded {
 
     private static final long TRIAL_ROWS = 1 << 14;
 
-    /** It takes so many rows to repay that. */
+    /** It takes so many rows to repay that, if other nodes are at work on the query too. */
     private static final long ROWS_PER_LARGE_STATE = 1 << 19;
 
     /** A correlated step that is asked more often had better hold its scan than read it again. */
@@ -129,6 +129,7 @@ final class StreamedScan implements Folding.Folded {
         @Override
         public boolean isNeedless(int threadsBefore) {
             return rows < TRIAL_ROWS
+                    && helpers.statement().dealt().share() < 1
                     && threadsBefore >= expectedRows / ROWS_PER_LARGE_STATE
                     && own.retainedBytes() > LARGE_STATE_BYTES;
         }
