@@ -110,7 +110,7 @@ final class TableHistoryCommands {
                 names = "--by",
                 split = ",",
                 paramLabel = "COLUMN",
-                description = "The columns to go by, in place of the key.")
+                description = "Erases only the versions that have the values in these columns, whatever their key.")
         List<String> columns = new ArrayList<>();
 
         @Mixin
@@ -126,7 +126,7 @@ final class TableHistoryCommands {
                     .toList();
             await(folder, histories -> histories.erase(table, columns, values));
             System.out.println(
-                    "They are erased, and query nodes follow within a minute. They leave recent positions within tables.retention, the feed within changes.retention, and the bucket within tables.purge_within.");
+                    "The ended versions with those values are erased, and query nodes follow within a minute. They leave recent positions within tables.retention, the feed within changes.retention, and the bucket within tables.purge_within.");
         }
     }
 

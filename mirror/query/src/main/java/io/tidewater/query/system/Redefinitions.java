@@ -12,6 +12,7 @@ import io.tidewater.dialect.ScanPlan;
 import io.tidewater.dialect.Translation;
 import io.tidewater.dialect.type.SqlType;
 import io.tidewater.pgsql.type.UserType;
+import io.tidewater.scan.ScanRequest;
 import io.tidewater.scan.snapshot.Snapshot;
 import io.tidewater.table.access.ObjectOutline;
 import io.tidewater.table.access.RelationAccess;
@@ -185,7 +186,12 @@ public final class Redefinitions {
 
     /** A table that has taken another's place has other rows, which is no new definition. */
     private void checkTable(Read read, TableSchema table, long oid, boolean decidesRows) {
-        Optional<Long> meant = meantNow(read, oid);
+        // The source knows a history by its table's name.
+        boolean isHistory =
+                requireNonNull(then.namespace.mirrored(read.relation())).kind() == ScanRequest.Kind.HISTORY;
+        Optional<Long> meant = meantNow(
+                isHistory ? new Read(new Mirrored(table, false).relation(), read.reader(), read.searched()) : read,
+                oid);
         ObjectOutline now =
                 meant.flatMap(it -> record.outline(Kind.RELATION_OUTLINE, it)).orElse(null);
         if (now == null) {

@@ -239,6 +239,11 @@ class TableHistoryIT {
             assertThat(asOf(owner, "", versions)).isEqualTo("[a|update, a2|null, b2|null]");
 
             cluster.run("user revoke ann", "kept_people$history").succeeded();
+            update(
+                    owner,
+                    "CREATE VIEW public.ends AS SELECT name FROM \"kept_people$history\" WHERE _ended_by IS NULL");
+            cluster.run("user grant ann", "ends", "--unrestricted").succeeded();
+            assertThat(asOf(ann, "", "SELECT * FROM ends ORDER BY 1")).isEqualTo("[a2, b2]");
             assertThat(asOf(owner, "", "TABLE \"plain$history\"")).isEqualTo("55000");
             assertThat(asOf(
                             owner,
@@ -262,7 +267,8 @@ class TableHistoryIT {
         update(source, "ALTER TABLE kept_stock SET UNLOGGED");
         String unlogged = positionAfter("UPDATE kept_stock SET n = -1");
         update(source, "ALTER TABLE kept_stock SET LOGGED");
-        cluster.awaitPostgres(); String last = positionAfter("DELETE FROM kept_stock WHERE id = 1");
+        cluster.awaitPostgres();
+        String last = positionAfter("DELETE FROM kept_stock WHERE id = 1");
         outliveLogs();
 
         try (Connection live = cluster.mirror("live")) {
