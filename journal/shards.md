@@ -47,7 +47,7 @@ All ran on three cores of a busy machine, and single rounds of 5 to 8 s differed
 | That with equal keys in all shards, at first | | 2,243 | |
 | And afterwards | 234 | 298 | 1.3 |
 
-In other rounds the sharded mirror had twice the tables and writes, and its sums took 1.2 to 1.4 times as long, and its joins 1.2 to 1.6 times.
+In most rounds the sharded mirror had twice the tables and writes, and over those its sums took 1.2 to 1.4 times as long, and its joins 1.2 to 1.6 times.
 So the target is met for sums, and narrowly missed for joins. What is left there is mostly the executor's join on two columns, which numbers pairs where one source needs no table.
 
 **A join without `_shard` still costs about five times as much,** even if the keys are unique across shards. It must find children in every shard, and the strays vouch only for those in the parent's own. Proving keys unique would take a lookup in apply for each inserted parent, which was not built.
