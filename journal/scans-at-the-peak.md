@@ -60,4 +60,7 @@ Now another thread appends for such a query, and goes on if that is cancelled. *
 ## Not settled
 
 The first lookup by key took 0.9 s in the harness, so the 10 s of the full size are unexplained. By arithmetic it opens about 180 files there.
-Two fifths of a recent shipment's lookup go to decoding whole columns of row groups that are new, and a third of that is packing them. The five panels' p99 was not measured on a quiet machine.
+Two fifths of a recent shipment's lookup go to decoding whole columns of row groups that are new, and a third of that is packing them.
+
+The five panels ran on the recording in real time, once for each build, at a load of 35 to 87. Panels 2 to 5 had a p99 of 3 to 9 ms before and 4 to 10 now, and the lookup a median of 2.6 and 3.2.
+The parts of the two profiles are in nearly the same proportions, so that is probably the machine. The lookup's p99 was 36 and 39 ms, which looks like one wait for the store: the harness had only 2 GB of disk cache.
