@@ -51,3 +51,29 @@ So two nodes no longer collapse, and did not before this either. "Answered" goes
 A third of the samples then went to reading and refusing queries.
 
 Beside 20 analyses a second, with only this change between the builds, three warm steps at 700 had a p99 of 119, 145 and 109 ms, against 377, 207 and 111. The first, colder step was **worse**, at 2,748 against 422. That was the full pool above, before its rule.
+
+One later run shared its cores with the whole test suite, at a load of 130. It answered 1,120 a second at most, **about 550 under overload**, and took 15 s to recover. We did not find out why it fell.
+A query that is refused from the queue has often planned its scans already, which may be the reason.
+
+## At full size
+
+The first run with all this (`236417019`) stayed level: about 9,000 answers a second ended at 20,000 offered. It was back to its usual tail 10 to 15 s after the load fell. No step passed the gate.
+We sorted the log of tenants below rank 10,000 by their owners, leaving out the clients of the two worst machines.
+
+| p50, p99 in ms, and refused | the best owner | the worst of the other six | the owner whose host took a third or more |
+|---|---|---|---|
+| 2,500 a second | 16, 111, none | 28, 269, none | 42, 1,176, 1% |
+| 5,000 | 15, 89, none | 19, 771, 0.2% | 40, 2,440, 14% |
+| 10,000 | 18, 187, 1% | 27, 614, 12% | 108, 2,527, 43% |
+
+At 10,000 the nodes simply lack cores. About 1% of the slowest queries' time went to their position, or to an owner that was behind.
+
+| found | changed, and not measured by itself |
+|---|---|
+| The slow owner's tenants left it for a second and all came back. | An owner that alone keeps a queue gives up a growing, stable share of its small tenants, and its shares of spread queries. |
+| Hedges used their whole budget of 3%. | One run in 128. |
+| Large work used about one of its two cores. Cached queries probably waited behind those that fetched. | Only those that have fetched much count against that limit. |
+| A hundred forwarded calls each woke every 10 ms, for 3% of the samples. | They look after 25 ms, and then more seldom. |
+| Most runnable sessions in a thread dump were yielding. On one core, a thread that yields each millisecond got 0.53 s of 2 beside one that does not, and 1.00 without. | Only work with 32 ms left yields, where it was 1. |
+
+**Still open:** a small query can wait for deletes or pages that a large one began to load at its low priority.
