@@ -57,3 +57,6 @@ a computed column such as `ARRAY[price]` lacks the modifier that PostgreSQL deri
 Its second test has four writers while each query node, and then every node, is killed, and the query nodes lose their disks.
 
 Cube 0.32 built, read and refreshed partitioned pre-aggregations. Later releases need a native part that could not be installed, and neither could dbt. Its statements were taken from the adapter's macros and replayed.
+
+A tester (a model) found two leaks, both closed. A temporary table that was filled under `tidewater.as_of` carried the past to readers without its grant. And the owner could insert rows that a policy hides into a user's table.
+`SessionsIT` showed that a move to the companion must run as the table's creator and outside a read-only mode, and that a role's right to a temporary table is checked when a statement runs, not when it is prepared.

@@ -25,6 +25,12 @@ public interface Asker {
 
     Client client();
 
+    /**
+     * Present while one of the node's temporary tables moves here. That is done as this role, which created it, and is no write of the
+     * client's.
+     */
+    Optional<String> mover();
+
     SourceSchema schema();
 
     /** What functions such as {@code now()} give, by the names that template.sql has for them. */

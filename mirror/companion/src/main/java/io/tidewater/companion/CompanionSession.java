@@ -265,9 +265,10 @@ public final class CompanionSession implements AutoCloseable {
                 companion.limits().scannedRows());
         excerpt.tokens().forEach(token -> scans.admit(token.text()));
         return lease.use(key, asker::check, workspace -> {
-            String role = Setup.role(asker.client());
+            String role = Setup.role(asker);
             key.server().admit(key.user(), role, asker::check);
-            for (String owner : Sets.difference(lease.owners(), Set.of(role))) {
+            Set<String> others = asker.mover().isPresent() ? Set.of() : Sets.difference(lease.owners(), Set.of(role));
+            for (String owner : others) {
                 key.server().letInherit(role, owner, asker.hasPrivilegesOf(owner), asker::check);
             }
             workspace.follow(excerpt, asker::check);
@@ -305,7 +306,7 @@ public final class CompanionSession implements AutoCloseable {
 
     /** A view reads by its owner's policies, and the companion's scans only by the session's. One view may read another. */
     private void requireOwnViews(Asker asker, SqlText text) {
-        String role = Setup.role(asker.client());
+        String role = Setup.role(asker);
         if (!lease.bound().isEmpty()
                 && !text.isKeyword(0, "drop")
                 && !temporaryViewsIn(text).isEmpty()

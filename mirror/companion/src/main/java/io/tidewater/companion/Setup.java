@@ -34,9 +34,10 @@ final class Setup {
 
     private Setup() {}
 
-    static String role(Client client) {
+    static String role(Asker asker) {
+        Client client = asker.client();
         String role = client.settings().role();
-        return role.equals(SessionSettings.NO_ROLE) ? client.user() : role;
+        return asker.mover().orElse(role.equals(SessionSettings.NO_ROLE) ? client.user() : role);
     }
 
     static String statements(Asker asker, Excerpt excerpt, boolean namesTemporaryView) {
@@ -66,7 +67,7 @@ final class Setup {
                 values.put(name, value);
             }
         });
-        if (asker.client().isReadOnly()) {
+        if (asker.client().isReadOnly() && asker.mover().isEmpty()) {
             values.put("transaction_read_only", "on");
         }
         values.put("mirror.settings", Json.text(shown.values()));
@@ -74,7 +75,7 @@ final class Setup {
         values.put("mirror.missing", shown.missing().map(Json::text).orElse(""));
         asker.facts().forEach((name, value) -> values.put("mirror." + name, value));
         return "DISCARD PLANS; RESET ALL; SET LOCAL ROLE %s; SET LOCAL search_path = %s;"
-                        .formatted(identifier(role(asker.client())), excerpt.searchPath())
+                        .formatted(identifier(role(asker)), excerpt.searchPath())
                 + values.entrySet().stream()
                         .map(value ->
                                 "SET LOCAL %s = %s;".formatted(identifier(value.getKey()), literal(value.getValue())))

@@ -4,6 +4,7 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
 import com.google.common.base.Ascii;
 import com.google.common.collect.Sets;
+import io.tidewater.base.Settings;
 import io.tidewater.companion.Asker;
 import io.tidewater.companion.schema.Blueprint;
 import io.tidewater.companion.schema.Excerpt;
@@ -56,13 +57,20 @@ final class CompanionAsker implements Asker {
     private final QueryRunner.Standpoint standpoint;
     private final SharedPlaces places;
     private final long kind;
+    private final Optional<String> mover;
     private final SourceSchema schema;
     private final SettingsRead settingsRead;
     private final Map<String, PreparedQuery> prepared = new HashMap<>();
     private final Map<String, Runnable> fetchChecks = new HashMap<>();
 
     CompanionAsker(
-            Client client, QueryRunner runner, QueryRunner.Standpoint standpoint, SharedPlaces places, long kind) {
+            Client client,
+            QueryRunner runner,
+            QueryRunner.Standpoint standpoint,
+            SharedPlaces places,
+            long kind,
+            Optional<String> mover) {
+        this.mover = mover;
         this.kind = kind;
         this.places = places;
         this.client = client;
@@ -96,6 +104,11 @@ final class CompanionAsker implements Asker {
     @Override
     public Client client() {
         return client;
+    }
+
+    @Override
+    public Optional<String> mover() {
+        return mover;
     }
 
     @Override

@@ -156,7 +156,8 @@ public final class CompanionStatements {
                         runner,
                         standpoint,
                         shared.companionPlaces(),
-                        CompanionAsker.kindOf(statement, isRead))));
+                        CompanionAsker.kindOf(statement, isRead),
+                        temporaryNames.local().mover())));
     }
 
     private final class Described {

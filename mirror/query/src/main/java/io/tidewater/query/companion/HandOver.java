@@ -35,14 +35,14 @@ record HandOver(TemporaryNames names, Companion companion, BiConsumer<String, @N
     private static final int CHUNK_BYTES = 64 << 10;
 
     void forStatement(String sql) {
-        if (names.local().all().isEmpty()) {
+        if (names.local().all().isEmpty() || names.local().mover().isPresent()) {
             return;
         }
         RelationNamespace namespace = names.runner().atOnePosition(sql, false, QueryRunner.Standpoint::namespace);
         List<StoredTable> named = names.localIn(SqlText.of(sql));
         for (StoredTable table : names.local().all()) {
             if (named.contains(table) || namespace.functionsMention(table.name().name())) {
-                move(table, namespace);
+                names.local().move(table, () -> move(table, namespace));
             }
         }
     }
@@ -53,7 +53,7 @@ record HandOver(TemporaryNames names, Companion companion, BiConsumer<String, @N
                 List.of(names.companion().savepoint(), names.local().savepoint());
         try (Spool rows = companion.newSpool()) {
             copyOut(name, rows);
-            names.local().handOver(table);
+            names.local().drop(table);
             companionRuns.accept(
                     table.columns().stream()
                             .map(column -> declared(column, namespace))

@@ -433,6 +433,9 @@ public final class QueryRunner implements AutoCloseable {
             if (snapshot == null && !plan.readsOnlyNodeState()) {
                 throw new NeedsPosition();
             }
+            for (StoredTable table : plan.ownTables()) {
+                views.temporaries().requireUse(table, conventions.meaning().rights());
+            }
             IntFunction<@Nullable String> values = translated.values(parameters);
             var scope = new StatementScope(
                     shared,
@@ -676,9 +679,6 @@ public final class QueryRunner implements AutoCloseable {
     private Rights authorize(QueryPlan plan) {
         Rights held = conventions.meaning().rights();
         plan.require(held);
-        for (StoredTable table : plan.ownTables()) {
-            views.temporaries().requireUse(table, held);
-        }
         for (String name : plan.translation().hideable()) {
             if (companion.isTemporary(name) || views.temporaries().has(name)) {
                 throw PgException.unsupported("reading the temporary table " + name + " in this function");

@@ -51,6 +51,7 @@ final class TableStatements {
         final QueryRunner.Standpoint standpoint;
         final OwnState state;
         final Grants writer;
+        final List<StoredTable> temporary;
         final boolean isTemporary;
 
         Step(QueryRunner.Standpoint standpoint, List<Name> targets, String tag, boolean createsTemporary) {
@@ -58,9 +59,7 @@ final class TableStatements {
             names = new ViewChange(shared.users(), client, standpoint);
             state = standpoint.own();
             writer = standpoint.meaning().rights().grants();
-            List<StoredTable> temporary = names.temporaryTables(targets, tag);
-            temporary.forEach(table ->
-                    views.temporaries().requireUse(table, standpoint.meaning().rights()));
+            temporary = names.temporaryTables(targets, tag);
             isTemporary = createsTemporary || !temporary.isEmpty();
         }
 
@@ -228,6 +227,8 @@ final class TableStatements {
                             SqlState.READ_ONLY_SQL_TRANSACTION,
                             "cannot execute %s in a read-only transaction".formatted(tag));
                 }
+                step.temporary.forEach(table -> views.temporaries()
+                        .requireUse(table, step.standpoint.meaning().rights()));
                 return work.apply(step);
             }
         }
@@ -299,8 +300,7 @@ final class TableStatements {
             return new Filled(shaped.apply(now.reading().translated().plan()).from(Origins.NONE), List.of());
         }
         return read(query, values, rows -> {
-            QueryPlan plan = rows.origin().plan();
-            StoredTable table = shaped.apply(plan).from(plan.origins());
+            StoredTable table = shaped.apply(rows.origin().plan()).from(originsOf(rows));
             return new Filled(
                     table,
                     write(
@@ -338,9 +338,10 @@ final class TableStatements {
     private Result insert(Step step, TableCommand.Insert insert, PreparedQuery query, Values values) {
         StoredTable table = step.target(insert.name(), Sort.TABLE, insert.tag());
         return read(query, values, rows -> {
+            requireMakersRights(step, table, rows.origin().plan());
             List<StoredFile> added =
                     write(step, table, 0, rows, writer -> writer.add(rows.rows().inBatches()));
-            Origins origins = rows.origin().plan().origins();
+            Origins origins = originsOf(rows);
             step.change(draft -> draft.rewrite(table, List.of(), added, origins));
             return Result.Done.inserted(StoredFile.rowsOf(added));
         });
@@ -369,13 +370,14 @@ final class TableStatements {
     private Result delete(Step step, TableCommand.Delete delete, PreparedQuery query, Values values) {
         StoredTable table = step.target(delete.name(), Sort.TABLE, delete.tag());
         return read(query, values, rows -> {
+            requireMakersRights(step, table, rows.origin().plan());
             var deleted = new DeletedRows(rows.rows().inBatches());
             List<StoredFile> all = step.state.filesOf(table);
             List<StoredFile> removed = new ArrayList<>();
             List<StoredFile> added =
                     write(step, table, Long.MAX_VALUE, rows, writer -> removed.addAll(deleted.rewrite(all, writer)));
             // Which rows are left tells of those that the condition has read.
-            Origins origins = rows.origin().plan().origins();
+            Origins origins = originsOf(rows);
             step.change(draft -> draft.rewrite(table, removed, added, origins));
             return Result.Done.deleted(deleted.count());
         });
@@ -407,6 +409,27 @@ final class TableStatements {
         if (copying != null) {
             copying.close();
             copying = null;
+        }
+    }
+
+    /** The past has grants of its own. */
+    private Origins originsOf(QueryRows rows) {
+        return rows.origin().plan().origins().plus(new Origins(List.of(), reads.readsPast()));
+    }
+
+    /** A user reads all of its own table, so what the owner reads elsewhere must not decide its rows. */
+    private static void requireMakersRights(Step step, StoredTable table, QueryPlan plan) {
+        if (step.writer.owner()
+                && !table.byOwner()
+                && !plan.translation().scans().stream()
+                        .allMatch(scan ->
+                                new Name(scan.table().schema(), scan.table().name()).equals(table.name()))) {
+            throw new PgException(
+                            SqlState.INSUFFICIENT_PRIVILEGE,
+                            "only the user of schema \"%s\" may write \"%s\" from other tables"
+                                    .formatted(
+                                            table.name().schema(), table.name().name()))
+                    .withHint("Create a table yourself, and grant that.");
         }
     }
 

@@ -33,7 +33,7 @@ import java.util.stream.Stream;
 
 /**
  * Those of a session's temporary tables that are files of its node, in step with its transactions. One that a statement needs in the
- * companion {@linkplain #handOver moves there} for good.
+ * companion {@linkplain #move moves there} for good.
  */
 public final class TemporaryTables {
     /** The catalog's ids for them then follow those of the companion's. */
@@ -64,6 +64,7 @@ public final class TemporaryTables {
     private OwnState state = NONE;
     private Union union = new Union(OwnState.NONE, NONE, OwnState.NONE);
     private Runnable release = () -> {};
+    private Optional<String> mover = Optional.empty();
 
     TemporaryTables(TableFiles files, Client client) {
         this.files = files;
@@ -130,7 +131,11 @@ public final class TemporaryTables {
     /** As in PostgreSQL, a table is closed to a role that lacks its creator's privileges. */
     void requireUse(StoredTable table, Rights rights) {
         String creator = creators.get(table.storage());
-        if (table.isTemporary() && creator != null && !creator.equals(role()) && !rights.hasPrivilegesOf(creator)) {
+        if (table.isTemporary()
+                && mover.isEmpty()
+                && creator != null
+                && !creator.equals(role())
+                && !rights.hasPrivilegesOf(creator)) {
             throw new PgException(
                     SqlState.INSUFFICIENT_PRIVILEGE,
                     "permission denied for table " + table.name().name());
@@ -142,8 +147,22 @@ public final class TemporaryTables {
         files.requireTemporaryRoom(StoredFile.bytesOf(List.copyOf(stored)), bytes);
     }
 
+    /** Runs the steps of a table's move on behalf of its creator, whatever the session's role is now. */
+    public void move(StoredTable table, Runnable steps) {
+        mover = Optional.ofNullable(creators.get(table.storage()));
+        try {
+            steps.run();
+        } finally {
+            mover = Optional.empty();
+        }
+    }
+
+    public Optional<String> mover() {
+        return mover;
+    }
+
     /** Drops one whose rows the companion is about to take, as part of the transaction. */
-    public void handOver(StoredTable table) {
+    public void drop(StoredTable table) {
         change(draft -> draft.drop(OwnRelation.Sort.TABLE, List.of(table.name()), false, false));
     }
 

@@ -58,7 +58,7 @@ public final class StoredTypes {
     private static boolean keepsMeaning(SqlType type) {
         SqlType scalar = type.scalar();
         return switch (scalar.kind()) {
-            case RECORD, UNKNOWN, ARRAY -> false;
+            case RECORD, UNKNOWN, ARRAY, CHAR -> false;
             case OPAQUE ->
                 scalar.isCitext()
                         || !(scalar.identity() instanceof UserType || OF_A_SESSION.contains(scalar.identity()));

@@ -140,7 +140,21 @@ class OwnViewsIT {
                     "CREATE TABLE p AS TABLE kept.pay",
                     "INSERT INTO kept.pay (absent) VALUES (1)",
                     "CREATE TABLE kept.t (n int)");
-            assertDenied(owner, "REFRESH MATERIALIZED VIEW fay.mine");
+            update(fay, "CREATE TABLE ids (id int)");
+            update(owner, "INSERT INTO fay.ids VALUES (1), (1 + 1); DELETE FROM fay.ids WHERE id = 2");
+            assertDenied(
+                    owner,
+                    "REFRESH MATERIALIZED VIEW fay.mine",
+                    "INSERT INTO fay.ids TABLE notes",
+                    "DELETE FROM fay.ids WHERE id IN (TABLE notes)");
+            update(
+                    owner,
+                    "SET tidewater.as_of = "
+                            + rows(owner, "SELECT tidewater_position()").getFirst());
+            update(owner, "CREATE TEMP TABLE past AS TABLE pay");
+            update(owner, "RESET tidewater.as_of");
+            update(owner, "CREATE TABLE kept.past AS TABLE past; DROP TABLE past");
+            assertDenied(eve, "TABLE kept.past");
             assertDenied(eve, "TABLE fay.mine");
 
             cluster.run("user grant eve", "fay.mine", "kept.later").succeeded();
