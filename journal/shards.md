@@ -72,4 +72,6 @@ The simulation gives three shards unrelated DDL over a few names and types, unde
 Sixty seeds then passed. On real servers of versions 15 and 18, seeded tests roll migrations under writes, truncations and kills, and move parents between tenants under indexes and policies.
 By hand, these were right too: partitions, generated columns, enums and composites that change in one shard first, a lost slot, PyIceberg and the companion. That trial showed that the audit's samples failed, since they read a shard's own feed.
 
+A tester (a model) found that `up` returned 16 s before a removed shard's million rows had gone. Capture now does not count as serving until then, as while it copies a new shard.
+
 Not tried: a file of a united table that the store has lost, a restored bucket, a failover of a shard, thousands of tables, and the rate that capture can follow. `chaos` refuses shards, and `bench` does not write to them.

@@ -240,8 +240,14 @@ public final class PostgresCaptureNode implements Node {
                 .forEach((name, each) -> problemsOf(each)
                         .forEach(problem -> problems.add(
                                 markOf(name).isPresent() ? SourceStatus.prefix(name) + problem : problem)));
+        List<String> leaving = further.unwanted().stream()
+                .filter(name -> markOf(name).isPresent())
+                .toList();
+        leaving.forEach(name ->
+                problems.add(SourceStatus.prefix(name) + "It is being removed, and queries see its rows until then."));
         return new NodeReport(
                 captured.serving()
+                        && leaving.isEmpty()
                         && source.isComplete()
                         && source.followsChoice()
                         && further.wanted().stream().allMatch(this::isCopied),

@@ -90,7 +90,9 @@ class ShardsIT {
 
             cluster.run("up", "--shard", "b=").succeeded();
             names = List.of("a", "c");
-            Eventually.until("b has left", () -> answers(live, "SELECT name FROM tidewater.sources", names));
+            assertThat(rows(live, "SELECT count(*) FROM orders WHERE _shard = 'b'"))
+                    .containsExactly("0");
+            assertThat(rows(live, "SELECT name FROM tidewater.sources")).isEqualTo(names);
             assertSameRows(live, ana);
         }
     }
