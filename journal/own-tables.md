@@ -59,4 +59,5 @@ Its second test has four writers while each query node, and then every node, is 
 Cube 0.32 built, read and refreshed partitioned pre-aggregations. Later releases need a native part that could not be installed, and neither could dbt. Its statements were taken from the adapter's macros and replayed.
 
 A tester (a model) found two leaks, both closed. A temporary table that was filled under `tidewater.as_of` carried the past to readers without its grant. And the owner could insert rows that a policy hides into a user's table.
+A third came later: a user replaced her view beneath the owner's materialized one, and his `REFRESH` read her new query with his rights. Any write from another user's view is now refused. Running that view with its maker's rights was not built, since policies depend on a session that is not there.
 `SessionsIT` showed that a move to the companion must run as the table's creator and outside a read-only mode, and that a role's right to a temporary table is checked when a statement runs, not when it is prepared.

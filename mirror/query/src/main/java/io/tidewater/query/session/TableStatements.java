@@ -300,6 +300,7 @@ final class TableStatements {
             return new Filled(shaped.apply(now.reading().translated().plan()).from(Origins.NONE), List.of());
         }
         return read(query, values, rows -> {
+            requireNoOtherUsersView(step, rows.origin().plan());
             StoredTable table = shaped.apply(rows.origin().plan()).from(originsOf(rows));
             return new Filled(
                     table,
@@ -419,6 +420,7 @@ final class TableStatements {
 
     /** A user reads all of its own table, so what the owner reads elsewhere must not decide its rows. */
     private static void requireMakersRights(Step step, StoredTable table, QueryPlan plan) {
+        requireNoOtherUsersView(step, plan);
         if (step.writer.owner()
                 && !table.byOwner()
                 && !plan.translation().scans().stream()
@@ -431,6 +433,24 @@ final class TableStatements {
                                             table.name().schema(), table.name().name()))
                     .withHint("Create a table yourself, and grant that.");
         }
+    }
+
+    /**
+     * Its maker can make it read anything, which would be kept with this writer's rights, perhaps in a table that the maker may read.
+     * A temporary table is left to the companion, from where no row reaches a lasting one.
+     */
+    private static void requireNoOtherUsersView(Step step, QueryPlan plan) {
+        plan.namespace()
+                .own()
+                .otherUsersView(plan.translation().guarded(), step.writer)
+                .ifPresent(view -> {
+                    throw new PgException(
+                                    step.isTemporary ? SqlState.FEATURE_NOT_SUPPORTED : SqlState.INSUFFICIENT_PRIVILEGE,
+                                    "cannot write a table from \"%s.%s\", which is another user's view"
+                                            .formatted(view.schema(), view.name()))
+                            .withDetail("That user could change it to read what only you may.")
+                            .withHint("Use the view's query, or a view of your own.");
+                });
     }
 
     private <T> T read(PreparedQuery query, Values values, Function<QueryRows, T> use) {

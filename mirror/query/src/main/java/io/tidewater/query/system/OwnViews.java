@@ -2,6 +2,8 @@ package io.tidewater.query.system;
 
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Maps;
+import com.google.common.collect.Streams;
+import com.google.common.graph.Traverser;
 import com.google.common.hash.Hashing;
 import io.tidewater.base.Json;
 import io.tidewater.base.Work;
@@ -151,6 +153,22 @@ public final class OwnViews {
         return grants.tables().spans(view.name().schema())
                 || grants.tables().tableIds().contains(view.id())
                 || (!view.byOwner() && objects.isGiven(view.name().schema(), grants));
+    }
+
+    /** A view among these relations, or beneath them, that neither this user nor the mirror's owner has made. */
+    public Optional<Relation.Name> otherUsersView(List<Relation> read, Grants grants) {
+        List<StoredView> named = read.stream()
+                .filter(Relation.OwnView.class::isInstance)
+                .map(view -> find(QualifiedName.of(view)).orElseThrow())
+                .toList();
+        Traverser<StoredView> inputs = Traverser.forGraph(view -> view.inputs()
+                .flatMap(input -> find(new QualifiedName(input.schema(), input.name())).stream())
+                .toList());
+        return Streams.stream(inputs.breadthFirst(named))
+                .filter(view -> !view.byOwner())
+                .map(StoredView::name)
+                .filter(name -> grants.owner() || !objects.isGiven(name.schema(), grants))
+                .findFirst();
     }
 
     List<StoredView> views(Grants grants) {

@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.List;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -161,6 +162,40 @@ class OwnViewsIT {
             cluster.run("user grant eve", "kept.notes", "--unrestricted").succeeded();
             assertThat(rows(eve, "SELECT count(*) FROM fay.mine, kept.notes")).containsExactly("4");
             assertDenied(eve, "TABLE kept.later");
+        }
+    }
+
+    @Test
+    void nobodyKeepsWhatAnotherUsersViewReads() throws SQLException {
+        try (Connection gil = cluster.newUser("gil", "pay")) {
+            update(owner, "CREATE SCHEMA AUTHORIZATION gil");
+            update(gil, "CREATE TABLE given (id int)");
+            update(owner, """
+                    CREATE VIEW gil.around AS TABLE gil.given; CREATE MATERIALIZED VIEW gil.report AS TABLE gil.around;
+                    CREATE TABLE gil.log AS TABLE gil.given""");
+            update(gil, """
+                    CREATE VIEW swapped AS SELECT id FROM pay; ALTER TABLE given RENAME TO former;
+                    ALTER VIEW swapped RENAME TO given""");
+            update(gil, "CREATE MATERIALIZED VIEW hers AS TABLE given; REFRESH MATERIALIZED VIEW hers");
+            assertDenied(
+                    owner,
+                    "REFRESH MATERIALIZED VIEW gil.report",
+                    "CREATE TABLE gil.copied AS TABLE gil.given",
+                    "CREATE MATERIALIZED VIEW gil.copied AS TABLE gil.given",
+                    "INSERT INTO gil.log TABLE gil.around",
+                    "DELETE FROM gil.log WHERE id IN (TABLE gil.given)");
+        }
+        try (Connection hal = cluster.newUser("hal", "pay", "gil.given")) {
+            update(owner, "CREATE SCHEMA AUTHORIZATION hal");
+            assertDenied(hal, "CREATE TABLE copied AS TABLE gil.given");
+            update(hal, "CREATE TEMP TABLE step AS TABLE gil.given");
+            update(hal, "CREATE TEMP TABLE filled (id int)");
+            update(hal, "INSERT INTO filled TABLE gil.given");
+            assertThat(rows(hal, "SELECT count(*) FROM step, filled")).containsExactly("4");
+            for (String table : List.of("step", "filled")) {
+                assertThatThrownBy(() -> update(hal, "CREATE TABLE copied AS TABLE " + table))
+                        .hasFieldOrPropertyWithValue("SQLState", "0A000");
+            }
         }
     }
 
