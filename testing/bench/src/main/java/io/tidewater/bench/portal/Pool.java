@@ -146,7 +146,10 @@ public final class Pool implements AutoCloseable {
     private void recover(@Nullable Connection connection) {
         try {
             if (connection != null && !closed) {
-                Sql.run(connection, "ROLLBACK");
+                // On a connection that has broken it fails at once.
+                if (isSecured || connection.isClosed()) {
+                    Sql.run(connection, "ROLLBACK");
+                }
                 idle.push(connection);
             }
         } catch (SQLException _) {
