@@ -1,5 +1,7 @@
 package io.tidewater.table.state;
 
+import static java.util.Objects.requireNonNullElseGet;
+
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.tidewater.base.Environment;
@@ -7,6 +9,10 @@ import io.tidewater.objects.ObjectStore;
 import io.tidewater.table.codec.CorruptDataException;
 import io.tidewater.table.parquet.MissingFileException;
 import io.tidewater.table.vector.Mask;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
 
 /** Reads the masks of target files, and keeps their stored parts in a bounded cache. Any thread may use it. */
@@ -14,6 +20,7 @@ public final class DeleteVectors {
     private final Environment environment;
     private final ObjectStore store;
     private final Cache<Deletes.Stored, Mask> cache;
+    private final Map<Deletes.Stored, CompletableFuture<Mask>> loading = new ConcurrentHashMap<>();
 
     public DeleteVectors(Environment environment, ObjectStore store, long cacheBytes) {
         this.environment = environment;
@@ -64,12 +71,31 @@ public final class DeleteVectors {
         }
     }
 
+    /** All queries of a cold node want the same vectors, so one fetches each. If it fails, the next tries. */
     private Mask load(Deletes.Stored stored) {
         Mask mask = cache.getIfPresent(stored);
-        if (mask == null) {
-            mask = fetch(stored);
-            remember(stored, mask);
+        while (mask == null) {
+            var mine = new CompletableFuture<Mask>();
+            CompletableFuture<Mask> other = loading.putIfAbsent(stored, mine);
+            if (other == null) {
+                return loadForAll(stored, mine);
+            }
+            if (environment.await(other, Duration.ofMinutes(1)) && !other.isCancelled()) {
+                mask = other.join();
+            }
         }
         return mask;
+    }
+
+    private Mask loadForAll(Deletes.Stored stored, CompletableFuture<Mask> awaited) {
+        try {
+            Mask mask = requireNonNullElseGet(cache.getIfPresent(stored), () -> fetch(stored));
+            remember(stored, mask);
+            awaited.complete(mask);
+            return mask;
+        } finally {
+            loading.remove(stored);
+            awaited.cancel(false);
+        }
     }
 }
