@@ -70,6 +70,8 @@ A tenant's query misses the aim, and by more as the table grows. Indexes would h
 - A table that was made unlogged leaves the mirror, and the first version dropped its history as for `DROP TABLE`. The test against PostgreSQL found it. It now waits for the table to return.
 - For the same reason a table stays when it leaves `history.tables`. Otherwise a standby with an old file could delete a year at its takeover.
 - Every read of the far past first searched the version log in vain. One search now gives a bound before which nothing is retained.
+- Today's definitions misread old rows in three ways. A policy on a column that was added with a default gave all older versions to the default's tenant. A renamed label matched nothing.
+  A partition showed what lay within its present bounds. All three are now refused. Showing null in the added column was rejected, since a policy may let nulls through. Iceberg still shows the old labels, as the feed does.
 
 ## Left
 

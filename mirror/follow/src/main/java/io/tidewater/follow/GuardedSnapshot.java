@@ -11,6 +11,7 @@ import io.tidewater.scan.snapshot.Stamp;
 import io.tidewater.scan.split.Split;
 import io.tidewater.scan.split.TableParts;
 import io.tidewater.table.schema.Attributes;
+import io.tidewater.table.schema.Column;
 import io.tidewater.table.schema.TableSchema;
 import io.tidewater.table.source.SourceMark;
 import io.tidewater.table.source.SourceScope;
@@ -81,6 +82,11 @@ record GuardedSnapshot(Snapshot snapshot, Map<Integer, String> staleSources, Can
     @Override
     public Set<Integer> historyIds() {
         return snapshot.historyIds();
+    }
+
+    @Override
+    public List<Column> addedDuringHistory(TableSchema table) {
+        return snapshot.addedDuringHistory(table);
     }
 
     @Override

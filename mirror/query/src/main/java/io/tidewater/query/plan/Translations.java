@@ -49,7 +49,8 @@ public final class Translations {
     private static final long MAX_CHARACTERS = Math.min(8 << 20, HeapShare.TRANSLATIONS.bytes() / BYTES_PER_CHARACTER);
 
     /** Snapshots share one list and one set of attributes for as long as their schemas hold, so identity will do. */
-    private record Schemas(List<TableSchema> tables, Attributes database, OwnObjects own, Set<Integer> historyIds) {
+    private record Schemas(
+            List<TableSchema> tables, Attributes database, OwnObjects own, Set<Integer> historyIds, boolean isRebuilt) {
         @Override
         @SuppressWarnings("ReferenceEquality")
         public boolean equals(Object other) {
@@ -57,6 +58,7 @@ public final class Translations {
                     && tables == that.tables
                     && database == that.database
                     && own == that.own
+                    && isRebuilt == that.isRebuilt
                     && historyIds.equals(that.historyIds);
         }
 
@@ -162,8 +164,8 @@ public final class Translations {
     private final LoadingCache<Schemas, RelationNamespace> namespaces = Caffeine.newBuilder()
             .executor(Runnable::run)
             .maximumSize(16)
-            .build(schemas ->
-                    new RelationNamespace(schemas.tables(), schemas.database(), schemas.own(), schemas.historyIds()));
+            .build(schemas -> new RelationNamespace(
+                    schemas.tables(), schemas.database(), schemas.own(), schemas.historyIds(), schemas.isRebuilt()));
 
     private final RecurringCache<Key, Cached> plans = new RecurringCache<>(MAX_CHARACTERS, Cached::characters);
 
@@ -181,7 +183,12 @@ public final class Translations {
     }
 
     public RelationNamespace namespace(Snapshot snapshot, OwnObjects own) {
-        return namespaces.get(new Schemas(snapshot.tables(), snapshot.database(), own, snapshot.historyIds()));
+        return namespaces.get(new Schemas(
+                snapshot.tables(),
+                snapshot.database(),
+                own,
+                snapshot.historyIds(),
+                snapshot.rebuiltFrom().isPresent()));
     }
 
     /**

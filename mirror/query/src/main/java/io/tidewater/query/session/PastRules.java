@@ -14,6 +14,7 @@ import io.tidewater.pgsql.type.Datum;
 import io.tidewater.pgsql.type.PgType;
 import io.tidewater.pgsql.type.UserType;
 import io.tidewater.query.plan.BoundQuery;
+import io.tidewater.query.system.Mirrored;
 import io.tidewater.query.system.Redefinitions;
 import io.tidewater.query.system.RelationNamespace;
 import io.tidewater.scan.ScanRequest;
@@ -29,12 +30,15 @@ import io.tidewater.table.schema.Column;
 import io.tidewater.table.schema.DroppedFields;
 import io.tidewater.table.schema.SourceDomain;
 import io.tidewater.table.schema.SourceType;
+import io.tidewater.table.schema.SourceView;
 import io.tidewater.table.schema.TableSchema;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 
 /** The setting {@code tidewater.as_of}, and what a read under it may not show. */
 final class PastRules {
@@ -102,6 +106,43 @@ final class PastRules {
                                     "permission denied for the history of table " + table.name())
                             .withDetail("A read further back than tables.retention needs a grant of it.");
                 });
+    }
+
+    /** A version shows the default in a column that was added later, which says nothing of whose row it was. */
+    static void checkHistoryPolicies(BoundQuery query, Rights rights, Snapshot read) {
+        for (AccessBasis.Loan loan : query.plan().translation().accessBasis().loans()) {
+            for (AccessBasis.Read secured : loan.secured()) {
+                Mirrored relation = query.plan().namespace().mirrored(secured.relation());
+                if (relation != null && relation.kind() == ScanRequest.Kind.HISTORY) {
+                    TableSchema table = relation.schema();
+                    read.addedDuringHistory(table).stream()
+                            .filter(column -> query.requests().stream()
+                                    .anyMatch(request -> request.tableId() == table.id() && request.uses(column.id())))
+                            .filter(column -> mayBeTested(column, table, secured, rights))
+                            .findFirst()
+                            .ifPresent(column -> {
+                                throw new PgException(
+                                        SqlState.FEATURE_NOT_SUPPORTED,
+                                        "the policies of table \"%s\" cannot be applied to its history: its older versions lack column \"%s\""
+                                                .formatted(table.name(), column.name()));
+                            });
+                }
+            }
+        }
+    }
+
+    /** Another shard's policy, a whole row or a virtual column may read any. */
+    private static boolean mayBeTested(Column column, TableSchema table, AccessBasis.Read secured, Rights rights) {
+        if (table.isSharded()) {
+            return true;
+        }
+        Set<Integer> tested =
+                Redefinitions.testedColumns(secured, SourceView.oidOf(table).orElseThrow(), rights.access());
+        return tested.contains(column.number())
+                || !table.sourceColumns().stream()
+                        .map(Column::number)
+                        .collect(Collectors.toSet())
+                        .containsAll(tested);
     }
 
     /** For any read whose tables are described as at an earlier position, as in {@code applied}. */

@@ -474,6 +474,9 @@ public final class QueryRunner implements AutoCloseable {
             }
             if (snapshot != null) {
                 requireStillMirrored(bound, snapshot);
+                if (bound.readsFeed()) {
+                    PastRules.checkHistoryPolicies(bound, authorize(plan), snapshot);
+                }
                 if (!snapshot.sources().isEmpty()) {
                     requireFresh(bound, snapshot);
                 }

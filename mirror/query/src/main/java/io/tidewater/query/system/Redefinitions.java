@@ -12,7 +12,6 @@ import io.tidewater.dialect.ScanPlan;
 import io.tidewater.dialect.Translation;
 import io.tidewater.dialect.type.SqlType;
 import io.tidewater.pgsql.type.UserType;
-import io.tidewater.scan.ScanRequest;
 import io.tidewater.scan.snapshot.Snapshot;
 import io.tidewater.table.access.ObjectOutline;
 import io.tidewater.table.access.RelationAccess;
@@ -186,12 +185,11 @@ public final class Redefinitions {
 
     /** A table that has taken another's place has other rows, which is no new definition. */
     private void checkTable(Read read, TableSchema table, long oid, boolean decidesRows) {
-        // The source knows a history by its table's name.
-        boolean isHistory =
-                requireNonNull(then.namespace.mirrored(read.relation())).kind() == ScanRequest.Kind.HISTORY;
+        // The source knows a feed or a history by its table's name.
+        boolean isTable =
+                requireNonNull(then.namespace.mirrored(read.relation())).isTable();
         Optional<Long> meant = meantNow(
-                isHistory ? new Read(new Mirrored(table, false).relation(), read.reader(), read.searched()) : read,
-                oid);
+                isTable ? read : new Read(new Mirrored(table, false).relation(), read.reader(), read.searched()), oid);
         ObjectOutline now =
                 meant.flatMap(it -> record.outline(Kind.RELATION_OUTLINE, it)).orElse(null);
         if (now == null) {
@@ -233,21 +231,25 @@ public final class Redefinitions {
         TableSchema table =
                 requireNonNull(then.namespace.mirrored(secured.relation())).schema();
         long oid = SourceView.oidOf(table).orElseThrow();
-        RelationAccess rule = record.relation(oid).orElseThrow();
-        Set<Integer> tested =
-                record.role(((Actor.Role) secured.reader()).oid()).flatMap(role -> role.policies(rule)).stream()
-                        .flatMap(List::stream)
-                        .flatMap(policy -> policy.condition().stream())
-                        .flatMap(condition -> condition.inputs().stream())
-                        .filter(input -> input.oid() == oid)
-                        .flatMap(input -> input.columns().stream())
-                        .filter(SourceView.InputColumn::used)
-                        .map(SourceView.InputColumn::number)
-                        .collect(Collectors.toSet());
+        Set<Integer> tested = testedColumns(secured, oid, record);
         table.sourceColumns().stream()
                 .filter(column -> tested.contains(column.number()))
                 .forEach(this::checkType);
         note("a column of table", table.name(), ofVirtualColumns(table, oid, tested::contains), true);
+    }
+
+    /** The numbers of the columns of a table that its policies read. */
+    public static Set<Integer> testedColumns(Read secured, long oid, SourceAccess record) {
+        RelationAccess rule = record.relation(oid).orElseThrow();
+        return record.role(((Actor.Role) secured.reader()).oid()).flatMap(role -> role.policies(rule)).stream()
+                .flatMap(List::stream)
+                .flatMap(policy -> policy.condition().stream())
+                .flatMap(condition -> condition.inputs().stream())
+                .filter(input -> input.oid() == oid)
+                .flatMap(input -> input.columns().stream())
+                .filter(SourceView.InputColumn::used)
+                .map(SourceView.InputColumn::number)
+                .collect(Collectors.toSet());
     }
 
     private Standing ofVirtualColumns(TableSchema table, long oid, IntPredicate isUsed) {

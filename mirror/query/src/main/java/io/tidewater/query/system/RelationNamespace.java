@@ -70,6 +70,7 @@ public final class RelationNamespace {
     private final List<TableSchema> tables;
     private final Attributes database;
     private final Set<Integer> historyIds;
+    private final boolean isRebuilt;
     private final Supplier<TypeRows> typeRows;
     private final MirroredViews views;
     private final OwnViews own;
@@ -313,6 +314,7 @@ public final class RelationNamespace {
                     .or(() -> namespace.schemaOf(name, path))
                     .flatMap(found -> namespace.partition(new QualifiedName(found, name)))
                     .map(partition -> {
+                        namespace.requirePartitionsOf(partition.table());
                         if (partition.table().isSharded()) {
                             throw PgException.unsupported(
                                     "reading a partition of the shards' table \"%s\" by its own name"
@@ -414,7 +416,7 @@ public final class RelationNamespace {
                     .filter(found -> found.isTable() && !rights.goesBySource(Rights.Target.of(found.schema())))
                     .filter(found -> !(found.isPartitioned() && found.schema().isSharded()))
                     .map(found -> found.isPartitioned()
-                            ? MirroredPartition.oidOfRow(found.schema(), namespace.partitions())
+                            ? MirroredPartition.oidOfRow(found.schema(), namespace.partitionsFor(found.schema()))
                             : Long.toString(CatalogRows.Part.TABLE.oid(found.schema())))
                     .map("(%s)::pg_catalog.oid"::formatted);
         }
@@ -449,13 +451,21 @@ public final class RelationNamespace {
     }
 
     public RelationNamespace(List<TableSchema> tables, Attributes database, OwnObjects created) {
-        this(tables, database, created, Set.of());
+        this(tables, database, created, Set.of(), false);
     }
 
-    /** @param historyIds the first ids of the tables whose histories the catalogs list */
+    /**
+     * @param historyIds the first ids of the tables whose histories the catalogs list
+     * @param isRebuilt whether the tables' rows come from their histories, while the database is described as it is now
+     */
     public RelationNamespace(
-            List<TableSchema> tables, Attributes database, OwnObjects created, Set<Integer> historyIds) {
+            List<TableSchema> tables,
+            Attributes database,
+            OwnObjects created,
+            Set<Integer> historyIds,
+            boolean isRebuilt) {
         this.historyIds = historyIds;
+        this.isRebuilt = isRebuilt;
         own = new OwnViews(this, created);
         this.tables = tables;
         this.database = database;
@@ -732,6 +742,22 @@ public final class RelationNamespace {
         return partitions.get().keySet().stream()
                 .flatMap(name -> partition(name).stream())
                 .toList();
+    }
+
+    /** For telling which of them holds a row of the table. */
+    private List<MirroredPartition> partitionsFor(TableSchema table) {
+        requirePartitionsOf(table);
+        return partitions();
+    }
+
+    private void requirePartitionsOf(TableSchema table) {
+        if (isRebuilt) {
+            throw new PgException(
+                            SqlState.SNAPSHOT_TOO_OLD,
+                            "snapshot too old: the partitions of table \"%s\" are not known further back than tables.retention"
+                                    .formatted(table.name()))
+                    .withHint("Read the table by its own name, and without tableoid.");
+        }
     }
 
     /** One that has been detached is a table of its own. */

@@ -12,18 +12,50 @@ import io.tidewater.scan.split.TableParts;
 import io.tidewater.scan.view.Group;
 import io.tidewater.scan.view.TableView;
 import io.tidewater.table.filter.Filter;
+import io.tidewater.table.history.HistoryColumns;
+import io.tidewater.table.history.PastSchemas;
 import io.tidewater.table.schema.Column;
 import io.tidewater.table.schema.Predecessor;
 import io.tidewater.table.schema.TableSchema;
+import io.tidewater.table.schema.ValueOrder;
 import io.tidewater.table.vector.ColumnVector;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
 
-/** Fails the reads that would show a null in place of a value that an old version had. */
+/** Fails the reads that would show a null in place of a value that an old version had, or a label that its enum no longer has. */
 final class PastValues {
     private PastValues() {}
+
+    static void requirePresentLabels(PastSchemas schemas, ScanRequest request) {
+        for (Column column : schemas.present().columns()) {
+            if (request.uses(column.id())) {
+                schemas.respelledAt(column).ifPresent(position -> {
+                    if (!passesOnlyEndsAfter(request.filter(), position)) {
+                        throw new ReadException(
+                                ReadException.Reason.EXPIRED,
+                                "snapshot too old: the labels or values of column \"%s\" of table \"%s\" were renamed at position %d. Leave that column out, or the versions that had ended by then"
+                                        .formatted(
+                                                column.name(), schemas.present().name(), position));
+                    }
+                });
+            }
+        }
+    }
+
+    private static boolean passesOnlyEndsAfter(Filter filter, long position) {
+        return switch (filter) {
+            case Filter.And(List<Filter> terms) -> terms.stream().anyMatch(it -> passesOnlyEndsAfter(it, position));
+            case Filter.Or(List<Filter> terms) -> terms.stream().allMatch(it -> passesOnlyEndsAfter(it, position));
+            case Filter.IsNull(int id) -> id == HistoryColumns.TO_POSITION.id();
+            case Filter.Range(int id, Filter.Bound lower, var _) ->
+                id == HistoryColumns.TO_POSITION.id()
+                        && lower != null
+                        && ValueOrder.number(lower.value()) >= position + (lower.inclusive() ? 1 : 0);
+            default -> false;
+        };
+    }
 
     /**
      * It reads only files from before a change of type or a new copy.

@@ -148,6 +148,7 @@ public final class Versions {
             UnaryOperator<Scan> finish = UnaryOperator.identity();
             if (request.kind() == ScanRequest.Kind.HISTORY) {
                 TableHistory history = readable.apply(snapshot.table(request.tableId()));
+                PastValues.requirePresentLabels(history.schemas(), request);
                 TableParts files = parts.computeIfAbsent(request.tableId(), _ -> reading.run(() -> parts(history)));
                 TableView view = caches.view(files.table());
                 if (!SettledReads.include(request, history, snapshot.position().value())) {

@@ -32,6 +32,7 @@ import io.tidewater.table.metalog.TableSteps;
 import io.tidewater.table.metalog.Watermark;
 import io.tidewater.table.parquet.DataFile;
 import io.tidewater.table.schema.Attributes;
+import io.tidewater.table.schema.Column;
 import io.tidewater.table.schema.MissedChanges;
 import io.tidewater.table.schema.Refill;
 import io.tidewater.table.schema.TableSchema;
@@ -232,6 +233,11 @@ public final class MirrorSnapshot implements Snapshot, TablesAtBatch {
     @Override
     public Set<Integer> historyIds() {
         return version.histories().ids();
+    }
+
+    @Override
+    public List<Column> addedDuringHistory(TableSchema table) {
+        return versions().histories().addedColumns(table);
     }
 
     public Versions versions() {

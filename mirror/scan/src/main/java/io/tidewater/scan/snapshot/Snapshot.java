@@ -10,6 +10,7 @@ import io.tidewater.scan.split.Split;
 import io.tidewater.scan.split.TableParts;
 import io.tidewater.table.metalog.Watermark;
 import io.tidewater.table.schema.Attributes;
+import io.tidewater.table.schema.Column;
 import io.tidewater.table.schema.TableSchema;
 import io.tidewater.table.source.SourceMark;
 import io.tidewater.table.state.TableState;
@@ -59,6 +60,11 @@ public interface Snapshot {
     /** The first ids of the tables that have a history, as of the last round of apply. */
     default Set<Integer> historyIds() {
         return Set.of();
+    }
+
+    /** The columns that a table did not have yet where its history begins. */
+    default List<Column> addedDuringHistory(TableSchema table) {
+        return List.of();
     }
 
     /** The snapshot whose histories this one is read from, if it is. Nothing that follows changes can answer for it. */

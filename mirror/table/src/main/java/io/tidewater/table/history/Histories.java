@@ -7,6 +7,7 @@ import io.tidewater.table.access.Grants;
 import io.tidewater.table.codec.ByteInput;
 import io.tidewater.table.codec.ByteOutput;
 import io.tidewater.table.metalog.Commit;
+import io.tidewater.table.schema.Column;
 import io.tidewater.table.schema.TableSchema;
 import java.util.List;
 import java.util.Optional;
@@ -49,6 +50,18 @@ public record Histories(String choice, List<Commit> marks, TreePMap<Integer, Tab
                 ? Optional.empty()
                 : Optional.ofNullable(tables.get(Grants.firstId(table)))
                         .filter(history -> history.table().id() == table.id());
+    }
+
+    /** The columns that a table did not have yet where its history begins. */
+    public List<Column> addedColumns(TableSchema table) {
+        return of(table).stream()
+                .map(history -> history.schemas()
+                        .at(Math.max(
+                                horizon().position().value(),
+                                history.gaps().getFirst().end().position())))
+                .flatMap(first -> table.columns().stream()
+                        .filter(column -> first.column(column.id()).isEmpty()))
+                .toList();
     }
 
     public Stream<String> objects() {

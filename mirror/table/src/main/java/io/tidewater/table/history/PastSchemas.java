@@ -8,9 +8,12 @@ import io.tidewater.table.codec.ByteInput;
 import io.tidewater.table.codec.ByteOutput;
 import io.tidewater.table.parquet.DataFile;
 import io.tidewater.table.schema.Column;
+import io.tidewater.table.schema.ColumnType;
 import io.tidewater.table.schema.FormerColumn;
+import io.tidewater.table.schema.FormerLabels;
 import io.tidewater.table.schema.GeneratedColumn;
 import io.tidewater.table.schema.Predecessor;
+import io.tidewater.table.schema.Refill;
 import io.tidewater.table.schema.SchemaCodec;
 import io.tidewater.table.schema.TableSchema;
 import io.tidewater.table.state.Descent;
@@ -18,6 +21,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -116,6 +120,34 @@ public record PastSchemas(TableSchema present, List<Copy> copies, List<Shape> sh
                 present.attributes());
     }
 
+    /** The last position at which a present column's values came to be spelled otherwise. Versions that had ended by then were not. */
+    public OptionalLong respelledAt(Column column) {
+        for (int later = shapes.size() - 1; later > 0; later--) {
+            Set<Object> known = respellings(column, shapes.get(later - 1));
+            if (!known.containsAll(respellings(column, shapes.get(later)))) {
+                return OptionalLong.of(shapes.get(later).since.position());
+            }
+        }
+        return OptionalLong.empty();
+    }
+
+    private Set<Object> respellings(Column column, Shape shape) {
+        return idsOf(descentOf(shape.table.id()).resolve(column))
+                .flatMap(id -> shape.table.column(id).stream())
+                .flatMap(then -> respellings(then).stream())
+                .collect(Collectors.toSet());
+    }
+
+    /** A label that is renamed within a composite or a range shows only as a refill of a column of one of the source's own types. */
+    private static Set<Object> respellings(Column column) {
+        boolean isOwnType = column.type().kind() == ColumnType.Kind.OTHER
+                && column.type().sourceName().contains(".");
+        return Stream.<Object>concat(
+                        FormerLabels.of(column).entrySet().stream(),
+                        Refill.since(column).filter(_ -> isOwnType).stream())
+                .collect(Collectors.toSet());
+    }
+
     /** Privileges go by a column's place, which after a reload may be another column's. */
     private Column gone(Column column) {
         int place = Column.place(column.id());
@@ -143,7 +175,7 @@ public record PastSchemas(TableSchema present, List<Copy> copies, List<Shape> sh
                 table.namespace(),
                 table.name(),
                 table.columns().stream()
-                        .map(column -> Map.entry(column.id(), column.name()))
+                        .map(column -> List.of(column.id(), column.name(), respellings(column)))
                         .toList());
     }
 

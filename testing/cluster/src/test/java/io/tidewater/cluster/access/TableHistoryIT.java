@@ -244,12 +244,84 @@ class TableHistoryIT {
                     "CREATE VIEW public.ends AS SELECT name FROM \"kept_people$history\" WHERE _ended_by IS NULL");
             cluster.run("user grant ann", "ends", "--unrestricted").succeeded();
             assertThat(asOf(ann, "", "SELECT * FROM ends ORDER BY 1")).isEqualTo("[a2, b2]");
+            update(owner, "CREATE VIEW public.fed AS SELECT name FROM \"kept_people$changes\" WHERE name = 'a2'");
+            cluster.run("user grant ann", "fed", "--unrestricted").succeeded();
+            assertThat(asOf(ann, "", "TABLE fed")).isEqualTo("[a2]");
             assertThat(asOf(owner, "", "TABLE \"plain$history\"")).isEqualTo("55000");
             assertThat(asOf(
                             owner,
                             "",
                             "SELECT relname FROM pg_class WHERE relname IN ('plain$history', 'orders$history')"))
                     .isEqualTo("[orders$history]");
+        }
+    }
+
+    @Test
+    void whatTodaysDefinitionsWouldMisreadIsRefused() throws SQLException {
+        update(source, """
+                CREATE TYPE mood AS ENUM ('sad', 'ok');
+                CREATE TYPE pair AS (m mood, n int);
+                CREATE TABLE kept_moods (id int PRIMARY KEY, m mood);
+                CREATE TABLE kept_lists (id int PRIMARY KEY, ms mood[], p pair);
+                CREATE TABLE kept_parts (id int PRIMARY KEY) PARTITION BY RANGE (id);
+                CREATE TABLE part PARTITION OF kept_parts FOR VALUES FROM (0) TO (9);
+                CREATE TABLE kept_owned (id int PRIMARY KEY);
+                CREATE TABLE kept_wider (id int PRIMARY KEY);
+                CREATE ROLE bob LOGIN;
+                GRANT SELECT ON kept_owned, kept_wider TO bob""");
+        cluster.awaitPostgres();
+        update(source, """
+                INSERT INTO kept_moods VALUES (1, 'sad');
+                INSERT INTO kept_lists VALUES (1, '{sad}', '(sad,1)');
+                INSERT INTO kept_parts VALUES (1);
+                INSERT INTO kept_owned VALUES (1), (2), (3);
+                INSERT INTO kept_wider VALUES (1), (2)""");
+        update(source, "ALTER TABLE kept_parts DETACH PARTITION part");
+        cluster.awaitPostgres();
+        String before = positionAfter("DELETE FROM kept_owned WHERE id = 3");
+        update(source, "ALTER TABLE kept_parts ATTACH PARTITION part FOR VALUES FROM (0) TO (9)");
+        update(source, "ALTER TYPE mood RENAME VALUE 'sad' TO 'blue'");
+        update(source, """
+                ALTER TABLE kept_owned ADD who text DEFAULT 'bob', ENABLE ROW LEVEL SECURITY;
+                UPDATE kept_owned SET who = 'ann' WHERE id = 2;
+                CREATE POLICY own ON kept_owned USING (who = current_user);
+                ALTER TABLE kept_wider ADD n int DEFAULT 7, ENABLE ROW LEVEL SECURITY;
+                CREATE POLICY own ON kept_wider USING (id = 1)""");
+        cluster.awaitPostgres();
+        String after = positionAfter("INSERT INTO kept_moods VALUES (2, 'ok')");
+        outliveLogs();
+
+        var user = new MirrorUser(cluster, "bob", "--as-source");
+        cluster.run("user grant bob", "kept_owned$history", "kept_wider$history")
+                .succeeded();
+        try (Connection bob = user.connect("live");
+                Connection owner = cluster.mirror("live")) {
+            assertThat(asOf(bob, "", "SELECT id FROM \"kept_owned$history\"")).isEqualTo("0A000");
+            assertThat(asOf(bob, "", "SELECT count(*) FROM \"kept_owned$history\""))
+                    .isEqualTo("0A000");
+            assertThat(asOf(bob, after, "SELECT id FROM kept_owned")).isEqualTo("[1]");
+            assertThat(asOf(bob, "", "SELECT id, n FROM \"kept_wider$history\""))
+                    .isEqualTo("[1|7]");
+            assertThat(asOf(owner, "", "SELECT count(who) FROM \"kept_owned$history\""))
+                    .isEqualTo("[4]");
+
+            String blue = "SELECT id FROM kept_moods WHERE m = 'blue'";
+            assertThat(asOf(owner, before, blue)).isEqualTo("72000");
+            assertThat(asOf(owner, before, "SELECT id FROM kept_moods")).isEqualTo("[1]");
+            assertThat(asOf(owner, before, "SELECT ms FROM kept_lists")).isEqualTo("72000");
+            assertThat(asOf(owner, before, "SELECT p FROM kept_lists")).isEqualTo("72000");
+            assertThat(asOf(owner, after, blue)).isEqualTo("[1]");
+            assertThat(asOf(owner, after, "SELECT ms, p FROM kept_lists")).isEqualTo("[{blue}|(blue,1)]");
+            String versions = "SELECT id FROM \"kept_moods$history\" WHERE m = 'blue'";
+            assertThat(asOf(owner, "", versions)).isEqualTo("72000");
+            assertThat(asOf(owner, "", versions + " AND (_to_position IS NULL OR _to_position > " + after + ")"))
+                    .isEqualTo("[1]");
+
+            assertThat(asOf(owner, "", "TABLE part")).isEqualTo("[1]");
+            assertThat(asOf(owner, before, "TABLE part")).isEqualTo("72000");
+            assertThat(asOf(owner, after, "SELECT tableoid FROM kept_parts")).isEqualTo("72000");
+            assertThat(asOf(owner, before, "TABLE kept_parts")).isEqualTo("[]");
+            assertThat(asOf(owner, "", "TABLE part")).isEqualTo("[1]");
         }
     }
 
