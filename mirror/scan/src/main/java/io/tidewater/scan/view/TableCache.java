@@ -311,7 +311,7 @@ public final class TableCache {
         CachedBytes bytes = part instanceof Part.Pending
                 ? CachedBytes.sheltered(storage, file, recent)
                 : new CachedBytes(storage, file, recent);
-        return new CachedFile(file, key, bytes, storage.memory(), packing, recent);
+        return new CachedFile(file, part.resolve(key), bytes, storage.memory(), packing, recent);
     }
 
     /**
