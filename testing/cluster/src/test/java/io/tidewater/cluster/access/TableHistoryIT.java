@@ -68,7 +68,17 @@ class TableHistoryIT {
                 CREATE VIEW names AS SELECT name FROM kept_people;
                 CREATE ROLE ann LOGIN;
                 GRANT SELECT (id, tenant, name) ON kept_people TO ann;
-                GRANT SELECT ON names TO ann""");
+                GRANT SELECT ON names TO ann;
+                CREATE TYPE mood AS ENUM ('sad', 'ok');
+                CREATE TYPE pair AS (m mood, n int);
+                CREATE TABLE kept_moods (id int PRIMARY KEY, m mood);
+                CREATE TABLE kept_lists (id int PRIMARY KEY, ms mood[], p pair);
+                CREATE TABLE kept_parts (id int PRIMARY KEY) PARTITION BY RANGE (id);
+                CREATE TABLE part PARTITION OF kept_parts FOR VALUES FROM (0) TO (9);
+                CREATE TABLE kept_owned (id int PRIMARY KEY);
+                CREATE TABLE kept_wider (id int PRIMARY KEY);
+                CREATE ROLE bob LOGIN;
+                GRANT SELECT ON kept_owned, kept_wider TO bob""");
         cluster = TestCluster.ofPostgres(
                 dir, postgres.url("postgres"), "history.tables=orders,events,notes,kept_*", "tables.retention=3s");
         cluster.awaitPostgres();
@@ -258,18 +268,6 @@ class TableHistoryIT {
 
     @Test
     void whatTodaysDefinitionsWouldMisreadIsRefused() throws SQLException {
-        update(source, """
-                CREATE TYPE mood AS ENUM ('sad', 'ok');
-                CREATE TYPE pair AS (m mood, n int);
-                CREATE TABLE kept_moods (id int PRIMARY KEY, m mood);
-                CREATE TABLE kept_lists (id int PRIMARY KEY, ms mood[], p pair);
-                CREATE TABLE kept_parts (id int PRIMARY KEY) PARTITION BY RANGE (id);
-                CREATE TABLE part PARTITION OF kept_parts FOR VALUES FROM (0) TO (9);
-                CREATE TABLE kept_owned (id int PRIMARY KEY);
-                CREATE TABLE kept_wider (id int PRIMARY KEY);
-                CREATE ROLE bob LOGIN;
-                GRANT SELECT ON kept_owned, kept_wider TO bob""");
-        cluster.awaitPostgres();
         update(source, """
                 INSERT INTO kept_moods VALUES (1, 'sad');
                 INSERT INTO kept_lists VALUES (1, '{sad}', '(sad,1)');
