@@ -264,7 +264,12 @@ final class LaneReader implements AutoCloseable {
                             Comparators.max(Duration.ZERO, PACE.minusNanos(environment.nanoTime() - cutNanos)));
                     cutNanos = environment.nanoTime();
                     long leftToStream = busy ? -1 : reread > GROWTH * usual ? usual / 2 : usual / 16;
-                    if (!owed && endOnPrimary - next <= leftToStream && lanes.areIdleBut(1)) {
+                    // The log may have reached the hand-over's place during the pause. To end short of it would waste
+                    // the open stream.
+                    if (!owed
+                            && endOnPrimary - next <= leftToStream
+                            && lanes.areIdleBut(1)
+                            && lanes.endOfLog(lane) - next < room) {
                         return Ending.CALM;
                     }
                     restartPoints.markNow();
