@@ -1,5 +1,6 @@
 package io.tidewater.follow;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.reflect.Reflection;
@@ -188,6 +189,61 @@ class TenantCostTest {
 
         assertThat(rows(node, orders, lines(), member)).containsExactly(200L, 200L, 1L);
         assertThat(fetched).allMatch(key -> key.startsWith("index/"));
+    }
+
+    /** Pages have no bounds for a text. */
+    @Test
+    void whetherATenantIsKeptCanBeToldWhenItsChildrenJoinOnAText() {
+        int parcels = MEMBERS + 1;
+        int labels = MEMBERS + 2;
+        var id = new Column(ID, "id", ColumnType.of(ColumnType.Kind.TEXT), false);
+        for (int table : List.of(parcels, labels)) {
+            var owner = new Column(
+                    OWNER, "owner", table == labels ? id.type() : ColumnType.of(ColumnType.Kind.BIGINT), false);
+            written.define(new TableSchema(table, 1, "public", "t" + table, List.of(id, owner), List.of(ID)));
+        }
+        written.begin();
+        for (int row = 0; row < ROWS; row++) {
+            var key = new Value.OfBytes(Integer.toString(row).getBytes(UTF_8));
+            written.change(parcels, "insert", Map.of(ID, key, OWNER, new Value.OfLong(row % 2)));
+            written.change(labels, "insert", Map.of(ID, key, OWNER, key));
+        }
+        written.publish(0);
+        written.compact();
+        written.apply();
+        List<Integer> columns = List.of(ID, OWNER);
+        written.index(
+                parcels,
+                index -> new IndexDefinition(
+                                index,
+                                OWNER,
+                                List.of(),
+                                OptionalInt.empty(),
+                                columns,
+                                IndexDefinition.Origin.QUERIES,
+                                0)
+                        .sortedByTenant());
+        written.index(
+                labels,
+                index -> new IndexDefinition(
+                        index,
+                        OWNER,
+                        List.of(new Ancestor(parcels, ID, OWNER)),
+                        OptionalInt.empty(),
+                        columns,
+                        IndexDefinition.Origin.QUERIES,
+                        0));
+        MirrorFollower node = node(environment, 1 << 28);
+        ScanRequest parents = ScanRequest.of(parcels, columns, ordersOf(LARGE).filter());
+        var children = new ScanRequest(labels, false, columns, Filter.TRUE, null, List.of(new SemiJoin(OWNER, 0, ID)));
+        assertThat(rows(node, parents, children)).containsExactly(ROWS / 2L, ROWS / 2L);
+
+        assertThat(node.latest(Database.LIVE)
+                        .orElseThrow()
+                        .sizes(List.of(parents, children), Cancellation.NONE)
+                        .orElseThrow()
+                        .isTenantKept())
+                .isTrue();
     }
 
     @Test

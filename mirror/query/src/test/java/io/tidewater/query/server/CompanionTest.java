@@ -198,6 +198,20 @@ class CompanionTest {
     }
 
     @Test
+    void plainTemporaryTablesBelongToOneSessionToo() throws Exception {
+        try (Connection first = server.connect();
+                Connection second = server.connect();
+                Closeable _ = discarding(first);
+                Closeable _ = discarding(second)) {
+            rows(first, "CREATE TEMP TABLE t AS SELECT 1 AS n");
+            assertThat(failure(second, "TABLE t")).isEqualTo("42P01");
+            rows(second, "CREATE TEMP TABLE t AS SELECT 2 AS n");
+            assertThat(rows(first, "TABLE t")).containsExactly("1");
+            assertThat(rows(second, "TABLE t")).containsExactly("2");
+        }
+    }
+
+    @Test
     void temporaryTablesBelongToOneSessionAndFewMayHaveThem() throws Exception {
         try (Connection first = server.connect();
                 Connection third = server.connect();

@@ -35,6 +35,17 @@ class SlowestQueriesTest {
                 .isZero();
     }
 
+    @Test
+    void theWorkOfThisNodesHelperThreadsCountsForNoMoreThanTheTimeThatItTook() {
+        var query = new RunningQuery(Tenant.of("viewer"), Traffic.POOLED, Cancellation.NONE);
+        query.noteDelay(Delay.POSITION, 30);
+
+        Delays delays = new Delays.Watch().end(query, 40, 4 * 10);
+
+        assertThat(delays.nanos(Delay.COMPUTING)).isEqualTo(10);
+        assertThat(delays.totalNanos()).isEqualTo(40);
+    }
+
     private void run(Duration forPosition, Duration computing) {
         var query = new RunningQuery(Tenant.of("viewer"), Traffic.POOLED, Cancellation.NONE);
         SlowestQueries.Watch watch = slowest.begin(query);

@@ -8,6 +8,7 @@ import io.tidewater.base.Environment;
 import io.tidewater.scan.cache.Storage;
 import io.tidewater.scan.column.Selection;
 import io.tidewater.scan.split.Part;
+import io.tidewater.scan.split.Predicate;
 import io.tidewater.scan.split.TableAt;
 import io.tidewater.table.metalog.ChangeColumns;
 import io.tidewater.table.metalog.Segment;
@@ -21,6 +22,7 @@ import io.tidewater.table.schema.TableSchema;
 import io.tidewater.table.schema.Value;
 import io.tidewater.table.state.DeleteVectors;
 import io.tidewater.table.state.Deletes;
+import io.tidewater.table.vector.BytesVector;
 import io.tidewater.table.vector.LongVector;
 import io.tidewater.table.vector.RowBlock;
 import io.tidewater.table.vector.VectorBuilder;
@@ -37,10 +39,12 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The rows that a view hides, against a map of each key's last change. */
 class TableViewTest {
     private static final int ROWS = 40_000;
+    private static final int URLS = 8000;
     private static final int BATCHES = 90;
 
     private record Written(Part part, int[] numbers, int[] operations) {}
@@ -100,6 +104,52 @@ class TableViewTest {
                     .allMatch(group -> group.cached().keysIfDecoded() == null);
         }
         assertThat(caches.of(1).rewriteSieve().peek() != null).isEqualTo(cacheBits == 26);
+        assertThat(caches.storage().pieces().offHeapBytes()).isPositive();
+    }
+
+    /** Long keys are sought one segment at a time, and short ones all together. */
+    @ParameterizedTest
+    @ValueSource(ints = {30, 1000})
+    void aStretchThatPassesByTheCacheHidesRewrittenRows(int keyLength) {
+        var table = new TableSchema(
+                1,
+                1,
+                "public",
+                "pages",
+                List.of(new Column(1, "url", ColumnType.of(ColumnType.Kind.TEXT), false)),
+                List.of(1));
+        Part target = new Part.Target(urls("target", table, keyLength, 0, 1), Deletes.NONE, 0);
+        List<Part.Pending> backlog = IntStream.range(0, 4)
+                .mapToObj(step -> new Part.Pending(
+                        new Segment(
+                                Segment.Kind.REWRITES,
+                                urls("step-" + step, table, keyLength, 2 * step, 8),
+                                0,
+                                Optional.empty()),
+                        step,
+                        2,
+                        2,
+                        Part.Pending.UNCUT))
+                .toList();
+        TableView view = caches(1 << 20).view(new TableAt(table, false, 2, true, 1, backlog));
+        Group group = view.stretch(view.passingGroups(target, Predicate.All.TRUE, false), table.columns(), true, false)
+                .getFirst();
+        Selection selection = Selection.all(group.rows());
+
+        view.removeHidden(group, selection);
+
+        assertThat(selection.rows())
+                .isEqualTo(IntStream.range(0, URLS / 2).map(i -> 2 * i + 1).toArray());
+    }
+
+    private DataFile urls(String name, TableSchema table, int length, int first, int step) {
+        EncodedFile file = new ParquetWriter(table.columns(), table.keyColumnIds())
+                .append(RowBlock.of(BytesVector.of(IntStream.iterate(first, row -> row < URLS, row -> row + step)
+                        .mapToObj(row -> (URLS * 10 + row) + "x".repeat(length))
+                        .toArray(String[]::new))))
+                .finish();
+        store.create(name, file.bytes());
+        return file.storedAs(name);
     }
 
     private static void check(TableView view, Written file, int step, Map<Integer, Integer> lastSteps, Random random) {

@@ -56,11 +56,12 @@ class PortalCheckerTest {
         List<Reach> reaches =
                 answers.stream().map(answer -> Reach.of(answer).orElseThrow()).toList();
 
-        assertThat(
-                        asLarge
-                                ? checker.checkLarge(reaches, facts.startShipments())
-                                : checker.check(answers, facts.startShipments()))
-                .containsExactlyInAnyOrderElementsOf(answers);
+        if (asLarge) {
+            assertThat(checker.checkLarge(reaches, facts.startShipments()))
+                    .containsExactlyInAnyOrderElementsOf(answers);
+        } else {
+            assertThat(checker.check(answers, facts.startShipments())).isEqualTo(answers);
+        }
 
         assertThat(violations)
                 .map(violation -> violation.substring(0, violation.indexOf(' ')))

@@ -118,6 +118,16 @@ class CompanionBesideAnotherServerIT {
             assertThatThrownBy(() -> copy.copyIn("COPY words FROM STDIN", new StringReader("c\n" + stranger + "\n")))
                     .hasMessageContaining("U+40000");
             assertThat(rows(live, "TABLE words ORDER BY 1")).containsExactly("a", "B", "é");
+
+            // A plain table lies outside the companion until a statement needs it there.
+            update(live, "CREATE TEMP TABLE plain (word text)");
+            copy.copyIn("COPY plain FROM STDIN", new StringReader("B\né\na\n"));
+            assertThat(rows(live, "TABLE plain ORDER BY 1")).containsExactly("a", "B", "é");
+            copy.copyIn("COPY plain FROM STDIN", new StringReader(stranger + "\n"));
+            for (String statement :
+                    List.of("SELECT hashtext(upper(word)) FROM plain", "UPDATE plain SET word = upper(word)")) {
+                assertThatThrownBy(() -> update(live, statement)).as(statement).hasMessageContaining("U+40000");
+            }
         }
     }
 
