@@ -3,7 +3,7 @@
 ## The problem
 
 Four things need a change of the stored format: packed pages, strays, several sources, and the past of tables. Each change of format costs an ordered upgrade, and code that reads the older one for ever.
-So all four share one number, and are designed together here. The first three are built. The rest of this page is a design, made by reading the code, and nothing in it has been measured.
+So all four share one number, and are designed together here. All are built, but [history](history.md) and [shards](shards.md) differ from the designs on this page, which were made by reading the code.
 
 Until it is released, format 5 may change in place. Formats 1 to 4 each have a stored cluster that every build must open, and 0.5.1's was added for this.
 

@@ -10,7 +10,7 @@
 
 ## The runs
 
-**No step passed the gate.** The cluster now answers about 10,000 queries a second and stays near that under overload, but tenants' p99 is about 270 ms even at 2,500, and large queries fail once it is busy.
+**No step passed the gate.** The cluster now answers about 10,000 queries a second and stays near that under overload, but tenants' p99 is about 270 ms even at 2,500, and large queries fail once it is busy. Three of five runs collapsed, in part or whole, while nodes were cold.
 
 | | |
 |---|---|
@@ -46,7 +46,8 @@ The limit is a p50 of 7 ms and a p99 of about 15, on 0.55 ms of a core for each 
 | | 7,500 | 7,222 | 44 | 2.9% | 60% | 40 | 72, 2, 14, 12 | **14,364** |
 | | 10,000 | 9,650 | 39 | 3.0% | 72% | 42 | 76, 1, 10, 13 | **14,204** |
 | | 30,000 | 11,101 | | 63% | 90% | 44 | 79, 1, 9, 11 | **20,123** |
-RUN5
+| 5, from empty nodes | 2,500 | 1,720 | 1,609 | **31%** | 91% | 42 | 72, 1, 13, 14 | **17,575** |
+| | 10,000 | 4,146 | | **59%** | 85% | 44 | 80, 1, 5, 14 | **18,634** |
 
 Run 4 was **not at the peak**: the source's machines lost up to half of their cores, and commits queued for over a minute. Its first step also had one node with a full disk, by our mistake, and at 5,000 another waited for its disk for 46% of the time.
 In run 1 the source took the peak, but the machine of its writers lost 41%. Staleness had a p99 of 1.7 to 2.3 s in run 1, and up to 3.3 s in run 4, or 8.7 in its first step.
@@ -90,10 +91,12 @@ Run 2, at 2,500 queries a second and 20,000 to 24,000 commits. Each fault lasted
 
 Coming back costs more than going away. Around the source's failover, staleness reached 8 s. Not run at this size: DDL, a restart of all in turn, 30M pending rows on purpose, and going to 16 nodes.
 
-### Two collapses
+### Three collapses of cold nodes
 
-- **Run 2 began with empty query nodes, and one stayed at all of its cores for 140 s,** while its tenants' queries, 11% of all, timed out. A dump suggests that [queries held the tail's turn](scans-at-the-peak.md) while they queued for a core.
-- **Run 3 collapsed for five minutes,** and failed 57 to 98% from 2,500 a second on. Each query of a restarted node fetched its own copy of the files' deletes. The history keeps those in one object, whose three store nodes of one core stopped answering.
-  Apply needed that object too and stood still, over 95M rows came to be pending, and so the tails were dropped. It recovered by itself. We first blamed stolen cores, until the three slow nodes proved to be the logs' only ones, and in run 4 one of them had 1,008 connections.
+- **Run 2 began with empty query nodes, and one stayed at all of its cores for 140 s,** while its tenants' queries, 11% of all, timed out. From a dump we guessed that [queries held the tail's turn](scans-at-the-peak.md) while they queued for a core, and changed that.
+- **Run 3 collapsed for five minutes,** and failed 57 to 98% from 2,500 a second on. Reads of the one object that has the history's deletes timed out, and store nodes stopped answering. In run 4 one of those had 1,008 connections. By the code, each query of a restarted node fetched its own copy of each file's deletes.
+  Apply stood still too, 117M rows came to be pending, and so the tails were dropped. It recovered by itself. A node now fetches each vector once. The cliff at [about 70M pending rows](tail-at-the-peak.md) remains.
+- **Run 5, `0977a81d4`, had both changes, began empty, and was worse than run 2.** The store answered and apply kept up, but two or three query nodes stayed at all of their cores for the whole four minutes.
+  One was still there after the traffic, and over half of its samples were making the sieves of files' deletes. Every query that lacked a sieve made its own, and counted its stretches with two searches each. Since the fetch is shared they all begin together, which may be why it was worse.
 
-A node now fetches each vector once. The cliff at [about 70M pending rows](tail-at-the-peak.md) remains. RUN5TEXT
+A sieve is now made once, and counted in one pass. **That has not been run at this size,** so the target of two minutes from empty nodes is missed as far as we know. In run 2 the other seven had a median under 20 ms after a minute.

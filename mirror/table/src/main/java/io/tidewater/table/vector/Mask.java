@@ -68,6 +68,12 @@ public final class Mask {
     /** Made at the first call. It takes up to four bytes for each stretch of hidden rows, which {@link #retainedBytes} leaves out. */
     public MaskSieve sieve() {
         MaskSieve known = sieve;
+        return known == null ? firstSieve() : known;
+    }
+
+    /** All queries of a cold node want the same sieves, and would fill its cores if each made its own. */
+    private synchronized MaskSieve firstSieve() {
+        MaskSieve known = sieve;
         if (known == null) {
             known = new MaskSieve(rows);
             sieve = known;

@@ -1,6 +1,7 @@
 package io.tidewater.table.vector;
 
 import org.roaringbitmap.IntConsumer;
+import org.roaringbitmap.IntIterator;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
@@ -20,8 +21,10 @@ public final class MaskSieve {
     MaskSieve(RoaringBitmap rows) {
         long stretches = 0;
         long end = 0;
-        for (long start; (start = rows.nextValue((int) end)) >= 0; stretches++) {
-            end = rows.nextAbsentValue((int) start);
+        for (IntIterator hidden = rows.getIntIterator(); hidden.hasNext(); ) {
+            int row = hidden.next();
+            stretches += stretches == 0 || row != end ? 1 : 0;
+            end = row + 1L;
         }
         long rowsPerBit = end / Math.max(1, BITS_PER_STRETCH * stretches);
         shift = Long.SIZE - 1 - Long.numberOfLeadingZeros(Math.max(1, rowsPerBit));

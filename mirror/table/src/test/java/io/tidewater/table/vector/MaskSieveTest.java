@@ -6,6 +6,8 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.roaringbitmap.RoaringBitmap;
@@ -59,5 +61,13 @@ class MaskSieveTest {
                         .isTrue();
             });
         }
+    }
+
+    @Test
+    void threadsThatComeTogetherShareOneSieve() {
+        Mask mask = Mask.of(IntStream.range(0, 500_000).map(row -> row * 40).toArray());
+
+        assertThat(IntStream.range(0, 32).parallel().mapToObj(_ -> mask.sieve()).distinct())
+                .hasSize(1);
     }
 }
