@@ -151,7 +151,8 @@ public final class Exercise {
             }
         }
         try (S3ObjectStore store = S3ObjectStore.open(endpoints.config())) {
-            if (endpoints.sourceName().isEmpty() && !traffic.storeClients().lastReads(store).parallelStream().allMatch(Exercise::eventually)) {
+            if (endpoints.sourceName().isEmpty()
+                    && !traffic.storeClients().lastReads(store).parallelStream().allMatch(Exercise::eventually)) {
                 failures.add("An object could not be read from the store. " + problems());
             }
         }
