@@ -4,6 +4,8 @@ import static io.tidewater.cluster.TestCluster.rows;
 import static io.tidewater.cluster.TestCluster.update;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Set;
+import java.util.HashMap;
 import io.tidewater.base.AdminClient;
 import io.tidewater.base.ClusterConfig;
 import io.tidewater.base.ClusterStatus;
@@ -123,7 +125,14 @@ class TenantOwnersIT {
         try (Connection owner = cluster.mirror("live")) {
             String extras = "SELECT name FROM tidewater.nodes WHERE name LIKE 'extra%' AND up ORDER BY 1";
             awaitRows(owner, extras, "extra-1", "extra-2", "extra-3");
-            for (NodeSpec node : JoinedNodes.read(config).subList(0, 2)) {
+            // Any listed node may answer, and each learns of those that join in its own time.
+            Map<String, NodeSpec> joined = new HashMap<>();
+            Eventually.until("one answer lists all that have joined", () -> {
+                joined.clear();
+                JoinedNodes.read(config).forEach(node -> joined.put(node.name(), node));
+                return joined.keySet().equals(Set.of("extra-1", "extra-2", "extra-3"));
+            });
+            for (NodeSpec node : List.of(joined.get("extra-1"), joined.get("extra-2"))) {
                 awaitRise(
                         node.name() + " works for a peer",
                         TENANTS,
