@@ -17,6 +17,8 @@ import java.util.function.Predicate;
 
 /** Reads the masks of target files, and keeps their stored parts in a bounded cache. Any thread may use it. */
 public final class DeleteVectors {
+    private static final Duration PATIENCE = Duration.ofSeconds(2);
+
     private final Environment environment;
     private final ObjectStore store;
     private final Cache<Deletes.Stored, Mask> cache;
@@ -71,7 +73,7 @@ public final class DeleteVectors {
         }
     }
 
-    /** All queries of a cold node want the same vectors, so one fetches each. If it fails, the next tries. */
+    /** All queries of a cold node want the same vectors, so one fetches each. If it fails or stalls, the next tries. */
     private Mask load(Deletes.Stored stored) {
         Mask mask = cache.getIfPresent(stored);
         while (mask == null) {
@@ -80,7 +82,11 @@ public final class DeleteVectors {
             if (other == null) {
                 return loadForAll(stored, mine);
             }
-            if (environment.await(other, Duration.ofMinutes(1)) && !other.isCancelled()) {
+            boolean hasEnded = environment.await(other, PATIENCE);
+            if (!hasEnded && loading.replace(stored, other, mine)) {
+                return loadForAll(stored, mine);
+            }
+            if (hasEnded && !other.isCancelled()) {
                 mask = other.join();
             }
         }
@@ -94,7 +100,7 @@ public final class DeleteVectors {
             awaited.complete(mask);
             return mask;
         } finally {
-            loading.remove(stored);
+            loading.remove(stored, awaited);
             awaited.cancel(false);
         }
     }
