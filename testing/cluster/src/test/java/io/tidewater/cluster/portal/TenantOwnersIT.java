@@ -142,14 +142,19 @@ class TenantOwnersIT {
                                 .gauges()
                                 .getOrDefault("runs_for_peers_total", 0)
                                 .longValue());
-                assertThat(cluster.run("env").succeeded().out()).contains(node.address());
+                Eventually.until(
+                        "env lists " + node.name(),
+                        () -> cluster.run("env").succeeded().out().contains(node.address()));
             }
             assertThat(cluster.join("extra-1", Role.QUERY, 4).waitFor()).isNotZero();
 
             cluster.local().stop("apply-1");
             awaitRows(owner, "SELECT name FROM tidewater.nodes WHERE role = 'apply' AND leader", "extra-3");
             cluster.local().start("apply-1", false);
-            assertThat(cluster.run("status", "--json").out()).contains("extra-1", "extra-2", "extra-3");
+            Eventually.until(
+                    "status lists them",
+                    () -> joined.keySet().stream()
+                            .allMatch(cluster.run("status", "--json").out()::contains));
 
             added.forEach(Process::destroy);
             apply.destroyForcibly();
@@ -159,7 +164,9 @@ class TenantOwnersIT {
             awaitAnswersForAllTenants();
             awaitRows(owner, "SELECT name FROM tidewater.nodes WHERE name LIKE 'extra%'");
             cluster.awaitStatus(ClusterStatus::healthy);
-            assertThat(cluster.run("status").out()).doesNotContain("extra");
+            Eventually.until(
+                    "status forgets them",
+                    () -> !cluster.run("status").succeeded().out().contains("extra"));
         }
     }
 
