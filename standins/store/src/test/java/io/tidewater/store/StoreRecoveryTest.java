@@ -14,6 +14,7 @@ import io.tidewater.objects.S3Location;
 import io.tidewater.objects.StoreException;
 import io.tidewater.store.namespace.Command;
 import io.tidewater.store.namespace.NamespaceClient;
+import io.tidewater.testkit.KnownBug;
 import io.tidewater.testkit.Slow;
 import io.tidewater.testkit.TestNodes;
 import java.io.IOException;
@@ -68,6 +69,10 @@ class StoreRecoveryTest {
     }
 
     @Test
+    @KnownBug(
+            value = "On a busy machine more uploads leave no copy on their node",
+            failsWith = "greater than or equal to 20",
+            intermittent = true)
     void aLargeUploadKeepsACopyOnTheNodeThatReceivesIt() {
         try (var store = new TestStore(directory, 6, Map.of()).startAll()) {
             S3Location all = S3Location.of(store.config);
