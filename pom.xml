@@ -3,7 +3,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>io.tidewater</groupId>
   <artifactId>tidewater</artifactId>
-  <version>0.5.1</version>
+  <version>0.6.0</version>
   <packaging>pom</packaging>
   <description>Mirrors a transactional database into tables on object storage.</description>
   <licenses>

@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.tidewater</groupId>
     <artifactId>tidewater</artifactId>
-    <version>0.5.1</version>
+    <version>0.6.0</version>
   </parent>
   <artifactId>tidewater-cli</artifactId>
   <description>Commands, the local cluster and the status page.</description>

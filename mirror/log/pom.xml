@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.tidewater</groupId>
     <artifactId>tidewater</artifactId>
-    <version>0.5.1</version>
+    <version>0.6.0</version>
     <relativePath>../../pom.xml</relativePath>
   </parent>
   <artifactId>tidewater-log</artifactId>
