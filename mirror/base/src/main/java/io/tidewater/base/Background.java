@@ -6,6 +6,8 @@ import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.function.Supplier;
 
 /**
  * Threads that give up their core at once to any other that wakes. A thread cannot get its priority back, and passes it on to those that
@@ -19,6 +21,10 @@ public final class Background {
 
     /** Starts each task at once. */
     public static final Executor THREADS = Executors.newCachedThreadPool(LowThread::new);
+
+    private static final ScopedValue<Boolean> FOR_ALL = ScopedValue.newInstance();
+    /** Its one thread is older than any in the background, so those that it starts have the usual priority. */
+    private static final Executor STARTER = starter();
 
     private static final class LowThread extends Thread {
         private final boolean inherits = isCurrent();
@@ -39,13 +45,41 @@ public final class Background {
 
     private Background() {}
 
+    private static Executor starter() {
+        Executor one = Executors.newSingleThreadExecutor(
+                Thread.ofPlatform().name("start-shared-work").daemon().factory());
+        one.execute(() -> {});
+        return one;
+    }
+
     public static boolean isCurrent() {
         return Thread.currentThread() instanceof LowThread;
     }
 
-    /** The usual threads, except for tasks that come from the background. */
+    /** The usual threads, except for tasks that come from the background and are for it alone. */
     public static Executor orElse(Executor usual) {
-        return task -> (isCurrent() ? THREADS : usual).execute(task);
+        return task -> {
+            if (!isCurrent()) {
+                usual.execute(task);
+            } else {
+                (FOR_ALL.isBound() ? handedTo(usual) : THREADS).execute(task);
+            }
+        };
+    }
+
+    /** Starts tasks that small queries may come to wait for. {@link #orElse} gives them the usual threads, whoever asks. */
+    public static <T> T forAll(Supplier<T> starter) {
+        return isCurrent() ? ScopedValue.where(FOR_ALL, true).call(starter::get) : starter.get();
+    }
+
+    private static Executor handedTo(Executor usual) {
+        return task -> STARTER.execute(() -> {
+            try {
+                usual.execute(task);
+            } catch (RejectedExecutionException _) {
+                THREADS.execute(task);
+            }
+        });
     }
 
     /** Gives this thread, and those that it starts, a ninth of the usual share of a busy core. Only Linux can. */

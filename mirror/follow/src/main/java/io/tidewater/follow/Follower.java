@@ -167,6 +167,14 @@ final class Follower {
         return current().map(now -> now.preparation.keepPages(buckets)).orElse(false);
     }
 
+    void prepareForTenants() {
+        current().ifPresent(now -> now.preparation.prepareForTenants());
+    }
+
+    boolean isPreparedForTenants() {
+        return current().filter(now -> now.preparation.isPreparedForTenants()).isPresent();
+    }
+
     /** See {@link Mirror#own}. */
     OptionalLong own(BucketRanks ranks) {
         buckets = ranks;

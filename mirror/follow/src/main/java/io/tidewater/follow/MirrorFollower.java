@@ -75,6 +75,7 @@ public final class MirrorFollower implements Mirror, AutoCloseable {
     private static final Duration MAX_IDLE_PERIOD = Duration.ofMillis(500);
     private static final Duration VERSIONS_PERIOD = Duration.ofMillis(250);
     private static final Duration CATCH_UP_PAUSE = Duration.ofMillis(2);
+    private static final Duration LOADING_PAUSE = Duration.ofMillis(50);
     private static final Duration REQUESTS_PERIOD = Duration.ofSeconds(1);
     private static final RetryPolicy RETRY = RetryPolicy.every(Duration.ofMillis(250));
 
@@ -233,6 +234,10 @@ public final class MirrorFollower implements Mirror, AutoCloseable {
                 environment.sleep(VERSIONS_PERIOD);
             }
         });
+        loop("prepare for tenants", () -> {
+            follower.prepareForTenants();
+            environment.sleep(follower.isPreparedForTenants() ? REQUESTS_PERIOD : LOADING_PAUSE);
+        });
         loop("fetch new changes", () -> {
             CompletableFuture<Void> next =
                     follower.timeline().map(Timeline::nextEntry).orElseGet(CompletableFuture::new);
@@ -270,6 +275,16 @@ public final class MirrorFollower implements Mirror, AutoCloseable {
     @Override
     public OptionalLong own(BucketRanks ranks) {
         return follower.own(ranks);
+    }
+
+    /** One round of the job that loads deletes and builds tails before any tenant asks. {@link #step} leaves it out. */
+    void prepareForTenants() {
+        follower.prepareForTenants();
+    }
+
+    /** Whether a tenant's query would lack nothing here but pages. */
+    public boolean isPreparedForTenants() {
+        return follower.isPreparedForTenants();
     }
 
     /** See {@link BoundedCache#lend}. */

@@ -1,6 +1,7 @@
 package io.tidewater.follow;
 
 import com.google.common.collect.Lists;
+import io.tidewater.base.Environment;
 import io.tidewater.scan.index.BucketRanks;
 import io.tidewater.scan.index.PageKeeper;
 import io.tidewater.scan.snapshot.History;
@@ -12,14 +13,20 @@ import io.tidewater.scan.view.TableCaches;
 import io.tidewater.scan.view.TableView;
 import io.tidewater.scan.view.Warmer;
 import io.tidewater.table.state.MirrorState;
+import io.tidewater.table.state.TableIndex;
+import io.tidewater.table.state.TableState;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 
 /** Warms the tables in use for what {@code live} is about to serve: batches ahead of its position, and new versions. */
 final class Preparation {
@@ -27,10 +34,14 @@ final class Preparation {
     /** For so long it goes on fetching pages before it looks at the version and its buckets again. */
     private static final Duration PAGES_LIMIT = Duration.ofSeconds(2);
 
+    private static final Duration TENANTS_LIMIT = Duration.ofSeconds(30);
+    private static final int TABLES_AT_ONCE = 4;
+
     private final Timeline timeline;
     private final TableCaches caches;
     private volatile CompletableFuture<Void> nextFetch = new CompletableFuture<>();
     private volatile long fetchedBatch;
+    private volatile boolean isPreparedForTenants;
     private long tailsBatch;
     private long warmedBatch;
     private Set<Integer> warmedTables = Set.of();
@@ -127,6 +138,76 @@ final class Preparation {
         pending.sort(
                 Map.Entry.comparingByKey(Comparator.comparingLong(Part::recency).reversed()));
         new Warmer(caches, limit).fetch(Lists.transform(pending, Map.Entry::getValue));
+    }
+
+    /** Whether {@link #prepareForTenants} has ended, however well. */
+    boolean isPreparedForTenants() {
+        return isPreparedForTenants;
+    }
+
+    /**
+     * Does once what the first tenants' queries would all wait for, without waiting for any to come: it loads the deletes and sieves of the
+     * tables with an index by tenant, and builds their tails. For one thread at a time.
+     */
+    void prepareForTenants() {
+        if (isPreparedForTenants) {
+            return;
+        }
+        Environment environment = caches.storage().environment();
+        try {
+            Queue<Integer> tableIds = new ConcurrentLinkedQueue<>(noteTenantsIndexes());
+            var _ = environment.inParallel(
+                    Collections.nCopies(Math.min(tableIds.size(), TABLES_AT_ONCE), tableIds), shared -> {
+                        for (Integer id; (id = shared.poll()) != null; ) {
+                            prepareTable(id);
+                        }
+                        return shared;
+                    });
+        } finally {
+            isPreparedForTenants = true;
+        }
+    }
+
+    /** Has them count as read, so that each version is prepared for them from now on. Returns their tables' ids. */
+    private List<Integer> noteTenantsIndexes() {
+        Set<Integer> tableIds = new TreeSet<>();
+        for (TableState table : timeline.history().version().tables().values()) {
+            for (TableIndex index : table.indexes().values()) {
+                if (index.definition().byTenant()) {
+                    caches.of(table.id()).readIndexIds().add(index.definition().id());
+                    tableIds.add(table.id());
+                }
+            }
+        }
+        return List.copyOf(tableIds);
+    }
+
+    /** The tail is built while the deletes are fetched. A last round makes their sieves, and adds what has been committed meanwhile. */
+    private void prepareTable(int tableId) {
+        var warmer = new Warmer(caches, TENANTS_LIMIT);
+        MirrorSnapshot first = timeline.history().served(caches);
+        if (!first.has(tableId)) {
+            return;
+        }
+        TableParts table = first.parts(tableId);
+        List<Runnable> jobs = List.of(
+                () -> {
+                    warmer.fetch(files(List.of(table), List.of(List.copyOf(table.pending()))));
+                    prepareIndexesNow(tableId);
+                },
+                () -> warmer.fetchDeletes(table));
+        var _ = caches.storage().environment().inParallel(jobs, job -> {
+            job.run();
+            return job;
+        });
+        prepareIndexesNow(tableId);
+    }
+
+    private void prepareIndexesNow(int tableId) {
+        MirrorSnapshot live = timeline.history().served(caches);
+        if (live.has(tableId)) {
+            caches.indexedTables().of(live, tableId).prepare();
+        }
     }
 
     /** See {@link PageKeeper#step}. */

@@ -125,6 +125,30 @@ class TenantCostTest {
     }
 
     @Test
+    void aPreparedNodesFirstTenantFetchesNothingButPages() {
+        written.begin();
+        put(ORDERS, "update", SMALL, SMALL + 1);
+        put(LINES, "update", SMALL + 300, SMALL + 300);
+        written.publish(0);
+        written.compact();
+        written.apply();
+        written.state().tables().values().forEach(written::storeDeletes);
+        written.begin();
+        put(LINES, "insert", ROWS, SMALL + 600);
+        written.publish(0);
+        MirrorFollower node = indexedNode(environment, 1 << 28);
+        assertThat(caches(node).tails().bytes()).isZero();
+
+        node.prepareForTenants();
+
+        assertThat(node.isPreparedForTenants()).isTrue();
+        assertThat(caches(node).tails().bytes()).isPositive();
+        fetched.clear();
+        assertThat(rows(node, ordersOf(SMALL), lines())).containsExactly(199L, 200L);
+        assertThat(fetched).allMatch(key -> key.startsWith("index/"));
+    }
+
+    @Test
     void rowsThatAllTenantsAskForBesideTheirOwnAreFoundOnceForEachPosition() {
         MirrorFollower node = indexedNode(environment, 1 << 28);
         Filter shared = Filter.or(

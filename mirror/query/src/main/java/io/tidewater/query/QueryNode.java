@@ -108,7 +108,7 @@ public final class QueryNode implements Node {
                 backend);
         backend.activity().answerPeers(peerPort);
         CancelRelay.receive(peerPort, server);
-        backend.ownTenants().start(() -> mirror.report().serving());
+
         warmUp = new WarmUp(
                 context,
                 backend,
@@ -116,7 +116,8 @@ public final class QueryNode implements Node {
                 peerPort,
                 peers,
                 QueryBackend.sessionThreads(),
-                () -> mirror.report().serving());
+                this::canAnswerTenants);
+        backend.ownTenants().start(() -> canAnswerTenants() && !warmUp.holdsClientsBack(), warmUp::hasBusyPeer);
         shedding = new Shedding(context, server, mirror, peers, this::ownReport, warmUp::rehearsesForBusyPeer);
         peers.announce(
                 Suppliers.memoizeWithExpiration(() -> backend.asOwner().announce(report().serving()), STANDING_AGE));
@@ -158,6 +159,10 @@ public final class QueryNode implements Node {
     @Override
     public boolean isDraining() {
         return shedding.isOn();
+    }
+
+    private boolean canAnswerTenants() {
+        return mirror.report().serving() && mirror.isPreparedForTenants();
     }
 
     private NodeReport ownReport() {

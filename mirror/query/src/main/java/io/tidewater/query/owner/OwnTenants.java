@@ -27,6 +27,10 @@ public final class OwnTenants implements AutoCloseable {
 
     /** For each pause. */
     private static final int SHARE_TAKEN = Standing.WHOLE_SHARE / 4;
+    /** The same among busy nodes. Its code is still being compiled, so all its tenants at once would be an overload. */
+    private static final int SHARE_TAKEN_IF_BUSY = Standing.WHOLE_SHARE / 32;
+    /** And while it has a queue. */
+    private static final int SHARE_TAKEN_IF_CROWDED = Standing.WHOLE_SHARE / 256;
 
     /** A restart takes less. Heirs that fetched its buckets at once would drop gigabytes of their own for them, and then fetch those again. */
     private static final Duration LONGEST_ABSENCE = Duration.ofMinutes(1);
@@ -71,18 +75,18 @@ public final class OwnTenants implements AutoCloseable {
     }
 
     /** The node owns no tenant from now until it can answer. */
-    public void start(BooleanSupplier canAnswer) {
+    public void start(BooleanSupplier canAnswer, BooleanSupplier arePeersBusy) {
         self.takeShare(0);
         unableNanos = environment.nanoTime();
         Thread.ofPlatform().name("own-tenants").daemon().start(() -> {
             while (!closed) {
-                step(canAnswer.getAsBoolean());
+                step(canAnswer.getAsBoolean(), arePeersBusy.getAsBoolean());
                 environment.sleep(PAUSE);
             }
         });
     }
 
-    void step(boolean canAnswer) {
+    void step(boolean canAnswer, boolean arePeersBusy) {
         int share = self.standing().share();
         long now = environment.nanoTime();
         boolean hasPages = own.apply(ranks()).equals(OptionalLong.of(0));
@@ -97,7 +101,10 @@ public final class OwnTenants implements AutoCloseable {
                 || hasPages
                 || (allWereCold && anyHasShare)
                 || now - unableNanos >= LONGEST_TAKEOVER.toNanos()) {
-            self.takeShare(Math.min(Standing.WHOLE_SHARE, share + SHARE_TAKEN));
+            int warily = Relief.isCrowded(self) ? SHARE_TAKEN_IF_CROWDED : SHARE_TAKEN_IF_BUSY;
+            // If no other node has its tenants, they come here anyway.
+            boolean isWary = arePeersBusy && anyHasShare && !allWereCold;
+            self.takeShare(Math.min(Standing.WHOLE_SHARE, share + (isWary ? warily : SHARE_TAKEN)));
         }
     }
 

@@ -39,10 +39,13 @@ public final class WarmUp implements AutoCloseable {
     private static final int GREETING = 0x81;
     private static final int PEERS_ASKED = 3;
 
+    /** From when the node can answer. */
     private static final Duration LIMIT = Duration.ofSeconds(15);
+    /** Building the tails of a busy mirror may take half a minute. */
+    private static final Duration LIMIT_UNTIL_ABLE = Duration.ofSeconds(60);
 
-    /** One alone would spend the time waiting for the store and for shapes. */
-    private static final int SESSIONS = 4;
+    /** They spend most of their first round waiting for the store and for shapes. */
+    private static final int SESSIONS = Math.clamp(2L * Runtime.getRuntime().availableProcessors(), 4, 16);
 
     private static final Duration SAVE_INTERVAL = Duration.ofSeconds(20);
 
@@ -60,6 +63,7 @@ public final class WarmUp implements AutoCloseable {
     private final Workload own;
     private final SavedWorkload saved;
     private final ScheduledExecutorService saver = Threads.scheduler("workload", 1);
+    private volatile long deadlineNanos;
     private volatile boolean alone;
     private volatile boolean hasBusyPeer;
     private volatile boolean ended;
@@ -79,6 +83,7 @@ public final class WarmUp implements AutoCloseable {
         this.others = others;
         environment = context.environment();
         startNanos = environment.nanoTime();
+        deadlineNanos = startNanos + LIMIT.toNanos();
         this.own = own;
         saved = new SavedWorkload(context.self().dataDir().resolve("workload.json"));
         saver.scheduleWithFixedDelay(
@@ -109,8 +114,12 @@ public final class WarmUp implements AutoCloseable {
         return hasBusyPeer && !isOver();
     }
 
+    public boolean hasBusyPeer() {
+        return hasBusyPeer;
+    }
+
     private boolean isOver() {
-        return ended || environment.nanoTime() - startNanos > LIMIT.toNanos();
+        return ended || environment.nanoTime() - deadlineNanos > 0;
     }
 
     /** Returns once no query of the warm-up runs, so that the engine can be closed. */
@@ -126,12 +135,17 @@ public final class WarmUp implements AutoCloseable {
         alone = ofPeer.size() < Workload.MIN_SAMPLES;
         hasBusyPeer = !alone;
         List<Sample> samples = alone ? saved.load() : ofPeer;
-        if (samples.isEmpty()) {
+        if (samples.isEmpty() || isOver()) {
             return;
         }
+        deadlineNanos = startNanos + LIMIT_UNTIL_ABLE.toNanos();
         while (!canAnswer.getAsBoolean() && !isOver()) {
             environment.sleep(Duration.ofMillis(20));
         }
+        if (isOver()) {
+            return;
+        }
+        deadlineNanos = environment.nanoTime() + LIMIT.toNanos();
         var runs = new LongAdder();
         List<Thread> rehearsing = Lists.partition(samples, Math.ceilDiv(samples.size(), SESSIONS)).stream()
                 .map(share -> threads.newThread(() -> rehearse(share, runs)))

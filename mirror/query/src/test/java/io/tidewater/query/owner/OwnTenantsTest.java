@@ -30,9 +30,11 @@ class OwnTenantsTest {
     private final SeededEnvironment clock = new SeededEnvironment(1);
     private final List<ScriptedPeer> others = List.of(new ScriptedPeer(2), new ScriptedPeer(3));
     private final QueryPeers peers = ScriptedPeer.asPeers(others);
-    private final ThisNode self = new ThisNode("query-1", _ -> new byte[0], () -> 0, Thread::new, peers);
+    private final ThisNode self = new ThisNode("query-1", _ -> new byte[0], () -> this.queued, Thread::new, peers);
     private final MirrorFollower mirror = new TenantHistory(new Random(1)).follower();
     private OwnTenants tenants;
+    private boolean arePeersBusy;
+    private int queued;
     private BucketRanks kept = BucketRanks.NONE;
     private OptionalLong lackingBytes = OptionalLong.empty();
 
@@ -53,7 +55,7 @@ class OwnTenantsTest {
                     return lackingBytes;
                 });
         self.takeShare(0);
-        tenants.step(false);
+        tenants.step(false, false);
     }
 
     @AfterEach
@@ -73,6 +75,18 @@ class OwnTenantsTest {
         assertThat(shareAfter(Duration.ofSeconds(1))).isStrictlyBetween(0, Standing.WHOLE_SHARE);
         lackingBytes = OptionalLong.of(1);
         assertThat(shareAfter(Duration.ofSeconds(5))).isEqualTo(Standing.WHOLE_SHARE);
+    }
+
+    @Test
+    void amongBusyNodesItTakesItsTenantsSlowlyAndMoreSoWithAQueue() {
+        lackingBytes = OptionalLong.of(0);
+        arePeersBusy = true;
+        assertThat(shareAfter(Duration.ofSeconds(8))).isEqualTo(Standing.WHOLE_SHARE / 4);
+
+        queued = 100;
+        var _ = self.announce(true);
+        assertThat(shareAfter(Duration.ofSeconds(8))).isEqualTo(Standing.WHOLE_SHARE / 4 + Standing.WHOLE_SHARE / 32);
+        assertThat(shareAfter(Duration.ofSeconds(200))).isEqualTo(Standing.WHOLE_SHARE);
     }
 
     @Test
@@ -115,7 +129,7 @@ class OwnTenantsTest {
     private int shareAfter(Duration time) {
         for (long second = 0; second < time.toSeconds(); second++) {
             clock.sleep(Duration.ofSeconds(1));
-            tenants.step(true);
+            tenants.step(true, arePeersBusy);
         }
         return self.standing().share();
     }

@@ -417,7 +417,7 @@ class TenantOwnersTest {
     void aNodeThatStartsGetsItsTenantsOnlyOnceItHasFoundThatItLacksNoPages() throws SQLException {
         Node added = nodes.start("always");
         var canAnswer = new AtomicBoolean();
-        added.backend.ownTenants().start(canAnswer::get);
+        added.backend.ownTenants().start(canAnswer::get, () -> false);
         try (Connection there = added.connect("live")) {
             assertThat(ownersOfTwenty(there)).doesNotContain("query-3");
             canAnswer.set(true);

@@ -2,6 +2,7 @@ package io.tidewater.scan.cache;
 
 import com.google.common.base.Throwables;
 import com.google.common.collect.Comparators;
+import io.tidewater.base.Background;
 import io.tidewater.base.Environment;
 import io.tidewater.scan.Cancellation;
 import java.time.Duration;
@@ -75,6 +76,11 @@ public final class Waits {
         CompletableFuture<T> answer = CompletableFuture.supplyAsync(request, environment.io());
         until(environment, answer);
         return outcome(answer);
+    }
+
+    /** The same for what most queries need. It has the usual priority, also if a large one is the first to ask. */
+    public static <T> T forStoreForAll(Supplier<T> request) {
+        return Background.forAll(() -> forStore(request));
     }
 
     public static void until(Environment environment, CompletableFuture<?> done) {

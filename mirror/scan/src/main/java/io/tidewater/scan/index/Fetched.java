@@ -1,5 +1,6 @@
 package io.tidewater.scan.index;
 
+import io.tidewater.base.Background;
 import io.tidewater.scan.cache.BoundedCache;
 import io.tidewater.scan.cache.Cargo;
 import io.tidewater.scan.cache.Storage;
@@ -32,13 +33,13 @@ final class Fetched<T> {
 
     T get() {
         Held<T> held = slot.getIfPresent();
-        return (held != null ? held : Waits.forStore(this::load)).value;
+        return (held != null ? held : Waits.forStoreForAll(this::load)).value;
     }
 
     /** For a query that is about to wait for it. */
     void getSoon() {
         if (!slot.isClaimed()) {
-            var _ = storage.readSoon(this::load);
+            var _ = Background.forAll(() -> storage.readSoon(this::load));
         }
     }
 

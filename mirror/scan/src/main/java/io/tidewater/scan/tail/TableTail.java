@@ -16,8 +16,6 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
-import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -45,7 +43,7 @@ final class TableTail {
     private final Tails all;
     private final TableCaches caches;
     private final Turn turn = new Turn();
-    private final Set<Long> indexIds = ConcurrentHashMap.newKeySet();
+
     private final AtomicLong neededAfter = new AtomicLong(Long.MAX_VALUE);
     private final Deque<Mark> marks = new ArrayDeque<>();
     private volatile @Nullable Tail tail;
@@ -79,7 +77,7 @@ final class TableTail {
                     && now.layout().serves(schema, index);
         };
         if (!serves.getAsBoolean()) {
-            indexIds.add(index.id());
+
             turn.takeForQuery(caches.storage().environment(), serves, () -> extend(tables, index));
         }
         Tail known = tail;
@@ -129,7 +127,6 @@ final class TableTail {
         return parts.version().stream()
                 .flatMap(table -> table.indexes().values().stream())
                 .map(TableIndex::definition)
-                .filter(index -> index.byTenant() || indexIds.contains(index.id()))
                 .filter(index -> TailLayout.suits(parts.table().schema(), index))
                 .toList();
     }

@@ -2,6 +2,7 @@ package io.tidewater.scan.tail;
 
 import static java.util.Objects.requireNonNull;
 
+import io.tidewater.base.Background;
 import io.tidewater.base.Environment;
 import io.tidewater.scan.cache.Waits;
 import java.util.concurrent.CompletableFuture;
@@ -30,7 +31,7 @@ final class Turn {
         if (await(environment, isDone)) {
             CompletableFuture<Void> done;
             try {
-                done = CompletableFuture.runAsync(() -> run(work), environment.io());
+                done = Background.forAll(() -> CompletableFuture.runAsync(() -> run(work), environment.io()));
             } catch (RuntimeException | Error e) {
                 end();
                 throw e;

@@ -1,5 +1,6 @@
 package io.tidewater.scan.view;
 
+import io.tidewater.base.Background;
 import io.tidewater.scan.cache.Storage;
 import io.tidewater.scan.cache.Waits;
 import io.tidewater.scan.split.Part;
@@ -12,7 +13,7 @@ record CachedDeletes(Storage storage, DeleteVectors vectors) {
     /** May read the store. */
     Mask stored(Part.Target target) {
         var stored = new Deletes(target.deletes().stored(), Mask.NONE);
-        return vectors.isAtHand(stored) ? vectors.mask(stored) : Waits.forStore(() -> vectors.mask(stored));
+        return vectors.isAtHand(stored) ? vectors.mask(stored) : Waits.forStoreForAll(() -> vectors.mask(stored));
     }
 
     /** The same, without adding them to the cache. */
@@ -30,7 +31,7 @@ record CachedDeletes(Storage storage, DeleteVectors vectors) {
 
     void readAhead(Part part) {
         if (part instanceof Part.Target target && !vectors.isAtHand(target.deletes())) {
-            storage.readAhead(() -> stored(target));
+            var _ = Background.forAll(() -> storage.readAhead(() -> stored(target)));
         }
     }
 }

@@ -27,6 +27,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Warmer {
     private static final int PARALLEL_FETCHES = 12;
+    /** A large table has thousands of files with deletes, which mostly take a few dozen kilobytes. */
+    private static final int PARALLEL_SMALL_FETCHES = 32;
 
     /** Small files this close together in a pack are fetched in one request. */
     private static final int MAX_GAP_BYTES = 64 << 10;
@@ -70,7 +72,7 @@ public final class Warmer {
             }
         }
         packed.values().forEach(pack -> addRanges(pack, requests));
-        run(requests);
+        run(requests, PARALLEL_FETCHES);
     }
 
     /**
@@ -135,7 +137,7 @@ public final class Warmer {
                 }
             }
         }
-        run(requests);
+        run(requests, PARALLEL_SMALL_FETCHES);
     }
 
     /** Opens new parts of the view, and decodes and indexes the columns that its scans habitually need. */
@@ -227,9 +229,9 @@ public final class Warmer {
         return file.offset() + file.size();
     }
 
-    private void run(List<Runnable> requests) {
+    private void run(List<Runnable> requests, int threads) {
         Queue<Runnable> queue = new ConcurrentLinkedQueue<>(requests);
-        environment.inParallel(Collections.nCopies(Math.min(requests.size(), PARALLEL_FETCHES), queue), shared -> {
+        environment.inParallel(Collections.nCopies(Math.min(requests.size(), threads), queue), shared -> {
             for (Runnable request; !isOverdue() && (request = shared.poll()) != null; ) {
                 request.run();
             }

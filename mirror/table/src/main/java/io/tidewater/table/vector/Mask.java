@@ -136,14 +136,14 @@ public final class Mask {
     }
 
     public static Mask readFrom(ByteInput in) {
-        RoaringBitmap rows = new RoaringBitmap();
+        var rows = new HiddenStretches();
         for (long end = 0, length; (length = in.readVarInt()) > 0; ) {
             long start = end + in.readVarInt();
             end = start + length;
             in.check(end <= Integer.MAX_VALUE, "a row number is out of range");
-            rows.add(start, end);
+            rows.add((int) start, (int) end);
         }
-        return wrap(rows);
+        return wrap(rows.build());
     }
 
     @Override

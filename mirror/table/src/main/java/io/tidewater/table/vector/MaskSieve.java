@@ -1,7 +1,5 @@
 package io.tidewater.table.vector;
 
-import org.roaringbitmap.IntConsumer;
-import org.roaringbitmap.IntIterator;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
@@ -19,27 +17,30 @@ public final class MaskSieve {
     private Mask included = Mask.NONE;
 
     MaskSieve(RoaringBitmap rows) {
-        long stretches = 0;
-        long end = 0;
-        for (IntIterator hidden = rows.getIntIterator(); hidden.hasNext(); ) {
-            int row = hidden.next();
-            stretches += stretches == 0 || row != end ? 1 : 0;
-            end = row + 1L;
-        }
-        long rowsPerBit = end / Math.max(1, BITS_PER_STRETCH * stretches);
+        long[] stretches = {0};
+        HiddenStretches.forEach(rows, (_, _) -> stretches[0]++);
+        long end = rows.isEmpty() ? 0 : rows.last() + 1L;
+        long rowsPerBit = end / Math.max(1, BITS_PER_STRETCH * stretches[0]);
         shift = Long.SIZE - 1 - Long.numberOfLeadingZeros(Math.max(1, rowsPerBit));
-        long[] bits = new long[(int) (end >>> shift >>> 6) + 2];
-        rows.forEach((IntConsumer) row -> Bits.set(bits, row >>> shift));
-        words = bits;
+        words = new long[(int) (end >>> shift >>> 6) + 2];
+        HiddenStretches.forEach(rows, this::include);
+    }
+
+    private void include(int first, int length) {
+        int from = first >>> shift;
+        int to = (first + length - 1) >>> shift;
+        int beyond = words.length - 1;
+        for (int word = Math.min(from >>> 6, beyond); word <= Math.min(to >>> 6, beyond); word++) {
+            long fromOn = word == from >>> 6 ? -1L << from : -1;
+            long upTo = word == to >>> 6 ? -1L >>> ~to : -1;
+            words[word] |= word == beyond ? -1 : fromOn & upTo;
+        }
     }
 
     @SuppressWarnings("ReferenceEquality") // Versions share the masks that they leave alone.
     synchronized MaskSieve including(Mask more) {
         if (more != included) {
-            more.minus(included).forEach(row -> {
-                int word = row >>> shift >>> 6;
-                words[Math.min(word, words.length - 1)] |= word < words.length - 1 ? 1L << (row >>> shift) : -1;
-            });
+            HiddenStretches.forEach(more.minus(included).bitmap(), this::include);
             included = more;
         }
         return this;

@@ -32,8 +32,25 @@ class MaskTest {
         }
     }
 
+    @Test
+    void stretchesThatSpanOrEndBlocksSurviveStorageAndPassTheSieve() {
+        var hidden = new RoaringBitmap();
+        hidden.add(65_000L, 65_536L);
+        hidden.add(131_072L, 400_000L);
+        hidden.add(Integer.MAX_VALUE - 70_000L, Integer.MAX_VALUE);
+        Mask mask = Mask.wrap(hidden);
+        var out = new ByteOutput();
+        mask.writeTo(out);
+
+        Mask stored = Mask.readFrom(new ByteInput("A mask", out.toByteArray()));
+
+        assertThat(stored).isEqualTo(mask);
+        assertThat(hidden.stream().filter(row -> !stored.sieve().mayHide(row, 1)))
+                .isEmpty();
+    }
+
     @ParameterizedTest
-    @ValueSource(ints = {0, 1, 2, 10, 300, 5000, 40_000})
+    @ValueSource(ints = {0, 1, 2, 10, 300, 5000, 40_000, 200_000})
     void agreesWithABitSetAndSurvivesStorage(int runs) {
         Random random = new Random(runs);
         BitSet expected = new BitSet();
