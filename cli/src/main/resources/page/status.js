@@ -4,6 +4,19 @@ const LIST_POLL_MS = 5000;
 const HISTORY = 120;
 const FORBIDDEN = 403;
 const MOST_TABLES = 200;
+const RECENT_POLLS = 10;
+const DELAYS = {
+  position: "Finding the position",
+  catching_up: "Waiting for a node to catch up",
+  admission: "Waiting for a place",
+  owner: "On the way to another node",
+  store: "Waiting for the store",
+  computing: "Computing",
+  pause: "Garbage collection",
+  core: "Waiting for a core",
+  disk_or_lock: "Waiting for a disk or a lock",
+};
+const CORE_MODES = ["busy", "disk_wait", "stolen", "idle"];
 
 const byId = (id) => document.getElementById(id);
 const number = (value, digits = 0) => value?.toLocaleString("en", { maximumFractionDigits: digits }) ?? "unknown";
@@ -107,6 +120,40 @@ function nodeRow(node) {
   ];
 }
 
+const percent = (part, whole) => (part != null && whole > 0 ? `${number((100 * part) / whole)}%` : "");
+
+function showDelays(status, earlier) {
+  const delays = Object.entries(DELAYS)
+    .map(([cause, text]) => [text, rate(`slowest_queries_${cause}_seconds_total`, status.nodes, status, earlier)])
+    .filter(([, seconds]) => seconds > 0)
+    .sort(([, a], [, b]) => b - a);
+  const total = sum(delays.map(([, seconds]) => seconds));
+  const bar = (value) => Object.assign(document.createElement("progress"), { max: total, value });
+  const rows = delays.map(([text, seconds]) => [text, bar(seconds), percent(seconds, total)]);
+  fillTable("delays", 2, rows.length ? ["Cause", "", "Share"] : [], rows);
+  byId("delays-note").textContent = `${rows.length ? "Over" : "None in"} the last ten seconds.`;
+}
+
+function usageRow(node, status, earlier) {
+  const of = (counter) => rate(counter, [node], status, earlier);
+  const cores = (mode) => of(`cores_${mode}_seconds_total`);
+  const allCores = sum(CORE_MODES.map(cores));
+  return [
+    node.name,
+    number(of("process_cpu_seconds_total"), 1),
+    percent(cores("busy"), allCores),
+    percent(cores("disk_wait"), allCores),
+    percent(of("heap_pause_seconds_total"), 1),
+    `${number(of("client_store_requests_total"))} /s`,
+  ];
+}
+
+function showTime(status, earlier) {
+  showDelays(status, earlier);
+  const rows = status.nodes.filter((node) => node.up).map((node) => usageRow(node, status, earlier));
+  fillTable("usage", 1, ["Node", "Cores used", "Busy", "Disk", "Paused", "Store requests"], rows);
+}
+
 function show(status, previous) {
   showHealth(status.healthy, status.problems);
   const stage = (title, value, position, note) =>
@@ -190,16 +237,17 @@ async function watchList(id, showList) {
 }
 
 async function watchStatus() {
-  for (let previous; ; await sleep(POLL_MS)) {
+  for (let recent = []; ; await sleep(POLL_MS)) {
     const status = await load("status", 5000).catch((error) =>
       showHealth(false, [`This node does not answer (${error.message}). Every node serves this page.`]),
     );
-    for (const id of ["positions", "plots", "nodes"]) byId(id).classList.toggle("stale", !status);
+    for (const id of ["positions", "plots", "delays", "usage", "nodes"]) byId(id).classList.toggle("stale", !status);
     if (status) {
       status.receivedAt = performance.now();
-      status.appliedLag = appliedLag(status, previous);
-      show(status, previous);
-      previous = status;
+      status.appliedLag = appliedLag(status, recent.at(-1));
+      show(status, recent.at(-1));
+      showTime(status, recent[0]);
+      recent = [...recent, status].slice(-RECENT_POLLS);
     }
   }
 }

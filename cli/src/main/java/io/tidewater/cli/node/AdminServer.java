@@ -50,7 +50,10 @@ final class AdminServer {
     private final BooleanSupplier isDraining;
     private final Supplier<List<NodeSpec>> joined;
     private final Metrics metrics;
-    private final PrometheusPage prometheus;
+
+    /** What the report has apart from its gauges. */
+    private final Metrics state;
+
     private final MirrorFigures figures;
     private final ClientWaits waits = new ClientWaits(() -> PATIENCE, MOST_WAITING);
 
@@ -65,8 +68,19 @@ final class AdminServer {
         this.config = context.config();
         this.joined = joined;
         this.metrics = context.metrics();
-        this.prometheus = new PrometheusPage(metrics, report);
+
         this.report = report;
+        state = new Metrics(context.environment());
+        state.watch(
+                "serving",
+                "1 once the node has caught up and does its job.",
+                () -> report.get().serving() ? 1 : 0);
+        state.watch(
+                "leader", "1 while the node leads its role.", () -> report.get().leader() ? 1 : 0);
+        state.watch(
+                "problems",
+                "Problems that /health lists.",
+                () -> report.get().problems().size());
     }
 
     @CanIgnoreReturnValue
@@ -127,7 +141,7 @@ final class AdminServer {
                 Reply.ok(JSON, Json.bytes(report.get().with(metrics)));
             case AdminClient.JOINED_PATH -> Reply.ok(JSON, Json.bytes(joined.get()));
             case "/health" -> health(report.get(), true);
-            case "/metrics" -> Reply.ok(TEXT, prometheus.scrape().getBytes(UTF_8));
+            case "/metrics" -> Reply.ok(TEXT, (state.scrape() + metrics.scrape()).getBytes(UTF_8));
             case "/status" -> Reply.ok(JSON, Json.bytes(ClusterStatus.collect(config, joined.get())));
             case "/tables" -> fromQueryNode(figures.tables());
             case "/statements" -> fromQueryNode(figures.statements());

@@ -51,15 +51,21 @@ final class MachineFigures {
 
     static void register(Metrics metrics) {
         Supplier<Map<String, Double>> figures = Suppliers.memoizeWithExpiration(new MachineFigures()::read, FRESH);
-        for (List<String> counters : List.of(
-                Gauges.coreSeconds(),
-                List.of(Gauges.LINK_RECEIVED, Gauges.LINK_SENT, Gauges.DISK_READ, Gauges.DISK_WRITTEN))) {
-            counters.forEach(
-                    counter -> metrics.watch(counter, () -> figures.get().getOrDefault(counter, 0.0)));
+        var cores = new Metrics.Family(
+                "cores_%s_seconds_total", "mode", "Time of the cores on which the node may run, whoever used them.");
+        for (String mode : List.of("busy", "disk_wait", "stolen", "idle")) {
+            metrics.watch(cores, mode, () -> figures.get().getOrDefault(cores.reportedAs(mode), 0.0));
         }
-        metrics.watch(
-                Gauges.ALLOCATED, ((ThreadMXBean) ManagementFactory.getThreadMXBean())::getTotalThreadAllocatedBytes);
-        Timer pauses = metrics.timer(Gauges.PAUSE);
+        Map.of(
+                        Gauges.LINK_RECEIVED, "Bytes that the machine has received.",
+                        Gauges.LINK_SENT, "Bytes that the machine has sent.",
+                        Gauges.DISK_READ, "Bytes that the node has read from disk, past the system's cache.",
+                        Gauges.DISK_WRITTEN, "Bytes that the node has written to disk.")
+                .forEach((counter, help) ->
+                        metrics.watch(counter, help, () -> figures.get().getOrDefault(counter, 0.0)));
+        metrics.watch(Gauges.ALLOCATED, "Bytes allocated on the Java heap.", ((ThreadMXBean)
+                ManagementFactory.getThreadMXBean())::getTotalThreadAllocatedBytes);
+        Timer pauses = metrics.timer(Gauges.PAUSE, "Pauses of the garbage collector.");
         for (GarbageCollectorMXBean collector : Processes.pausingCollectors()) {
             ((NotificationEmitter) collector)
                     .addNotificationListener(

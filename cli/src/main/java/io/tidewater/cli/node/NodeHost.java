@@ -1,5 +1,7 @@
 package io.tidewater.cli.node;
 
+import io.micrometer.core.instrument.Tags;
+import io.micrometer.core.instrument.Timer;
 import io.tidewater.base.AdminClient;
 import io.tidewater.base.DiskWatch;
 import io.tidewater.base.Environment;
@@ -29,6 +31,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.DoubleAccumulator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -69,18 +72,23 @@ public final class NodeHost {
         disk.start(metrics);
         MachineFigures.register(metrics);
         highest.ifPresent(it -> it.register(metrics));
-        highestApplied.ifPresent(it -> metrics.watch(Gauges.HIGHEST_APPLIED, it::value));
-        metrics.watch(Gauges.PID, ProcessHandle.current()::pid);
-        metrics.watch(Gauges.MAX_SOURCES, () -> SourceScope.MAX_NUMBER);
+        highestApplied.ifPresent(it -> metrics.watch(
+                Gauges.HIGHEST_APPLIED, "The highest position that this node has ever seen applied.", it::value));
+        metrics.watch(Gauges.PID, "The node's process id.", ProcessHandle.current()::pid);
+        metrics.watch(
+                Gauges.MAX_SOURCES,
+                "The most further sources that this release can mirror.",
+                () -> SourceScope.MAX_NUMBER);
         // A child that ends between two reads is missed by both, and a counter must not fall.
         var cpuSeconds = new DoubleAccumulator(Math::max, 0);
-        metrics.watch(Gauges.CPU_SECONDS, () -> {
+        metrics.watch(Gauges.CPU_SECONDS, "Processor time of the node and the processes that it has started.", () -> {
             cpuSeconds.accumulate(
                     Processes.family().mapToDouble(Processes::cpuSeconds).sum());
             return cpuSeconds.get();
         });
         metrics.watch(
                 Gauges.RESIDENT_BYTES,
+                "Resident memory of the node and the processes that it has started.",
                 () -> Processes.family()
                         .mapToLong(process -> Processes.bytes(process, "VmRSS"))
                         .sum());
@@ -95,7 +103,6 @@ public final class NodeHost {
         if (joins) {
             requireFreeName(context, joinedNodes.awaitJoined(JoinedNodes.COLD_PATIENCE));
         }
-        // Micrometer wants its registries before the first figure.
         var admin = new AdminServer(
                 context,
                 () -> joinedNodes.awaitJoined(Duration.ofSeconds(1)),
@@ -114,6 +121,7 @@ public final class NodeHost {
         if (context.self().role() == Role.QUERY) {
             // Once queries come, the compiler is busy for minutes.
             Thread.ofPlatform().name("warm-loops").daemon().start(BulkLoops.best()::warmUp);
+            Thread.ofPlatform().name("sample-staleness").daemon().start(() -> sampleStaleness(context));
         }
         Node node = Roles.start(context, host.store);
         host.node = node;
@@ -136,6 +144,18 @@ public final class NodeHost {
         } catch (InterruptedException | RuntimeException | Error e) {
             Thread main = Thread.currentThread();
             main.getUncaughtExceptionHandler().uncaughtException(main, e);
+        }
+    }
+
+    /** At random times, so as not to keep step with capture's batches. */
+    private static void sampleStaleness(NodeContext context) {
+        Metrics metrics = context.metrics();
+        Timer staleness = metrics.histogram("staleness", "Samples of lag_seconds, about four a second.", Tags.empty());
+        while (true) {
+            context.environment()
+                    .sleep(Duration.ofMillis(context.environment().random().nextLong(500)));
+            metrics.gauge(Gauges.LAG_SECONDS)
+                    .ifPresent(lag -> staleness.record(Math.round(lag * 1e3), TimeUnit.MILLISECONDS));
         }
     }
 

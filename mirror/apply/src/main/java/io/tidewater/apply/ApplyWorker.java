@@ -189,37 +189,58 @@ public final class ApplyWorker {
     public void register(Metrics metrics) {
         metrics.watch(
                 Gauges.APPLIED_POSITION,
+                "The newest position known to be in the target tables.",
                 () -> loaded ? state().applied().position().value() : Double.NaN);
-        metrics.watch("apply_jobs_total", jobs::jobsDone);
-        metrics.watch("apply_key_groups_read_total", keys::groupsRead);
-        metrics.watch("apply_key_disk_bytes", keyDisk::usedBytes);
-        metrics.watch("apply_key_cache_bytes", keys::cachedBytes);
+        metrics.watch("apply_jobs_total", "Jobs that this apply node has done.", jobs::jobsDone);
+        metrics.watch("apply_key_groups_read_total", "Groups of keys read to find replaced rows.", keys::groupsRead);
+        metrics.watch("apply_key_disk_bytes", "Keys cached on disk.", keyDisk::usedBytes);
+        metrics.watch("apply_key_cache_bytes", "Keys cached in memory.", keys::cachedBytes);
         metrics.watch(
                 Gauges.CAPTURED_POSITION,
+                "The newest position known to be in the bucket.",
                 this::leading,
                 leader -> leader.captured().position().value());
-        metrics.watch(Gauges.PENDING_ROWS, this::leading, leader -> {
+        metrics.watch(Gauges.PENDING_ROWS, "Captured rows that apply has not reached.", this::leading, leader -> {
             MirrorState state = state();
             return Math.max(leader.captured().totalRows(), state.compacted().totalRows())
                     - state.applied().totalRows();
         });
-        metrics.watch(Gauges.APPLY_PAUSED, this::leading, _ -> state().paused() ? 1 : 0);
+        metrics.watch(Gauges.APPLY_PAUSED, "1 while apply is paused.", this::leading, _ -> state().paused() ? 1 : 0);
         metrics.watch(
-                "applied_rows_total", this::leading, _ -> state().applied().totalRows());
+                "applied_rows_total",
+                "Changes applied to the target tables.",
+                this::leading,
+                _ -> state().applied().totalRows());
         metrics.watch(
                 "index_written_bytes_total",
+                "Bytes written to indexes.",
                 this::leading,
                 leader -> leader.committer().indexedBytes());
         metrics.watch(
                 "index_written_rows_total",
+                "Rows written to indexes.",
                 this::leading,
                 leader -> leader.committer().indexedRows());
-        metrics.watch("index_strays", this::leading, _ -> StrayKeeper.listed(state()));
-        metrics.watch("index_unvouched_runs", this::leading, _ -> StrayKeeper.unvouchedRuns(state()));
         metrics.watch(
-                "target_files", this::leading, _ -> sum(table -> table.files().size()));
+                "index_strays",
+                "Rows listed as lying under another tenant than their parent.",
+                this::leading,
+                _ -> StrayKeeper.listed(state()));
         metrics.watch(
-                "feed_files", this::leading, _ -> sum(table -> table.feed().size()));
+                "index_unvouched_runs",
+                "Runs of indexes that have yet to be checked for strays.",
+                this::leading,
+                _ -> StrayKeeper.unvouchedRuns(state()));
+        metrics.watch(
+                "target_files",
+                "Files of the target tables.",
+                this::leading,
+                _ -> sum(table -> table.files().size()));
+        metrics.watch(
+                "feed_files",
+                "Files of the change feeds.",
+                this::leading,
+                _ -> sum(table -> table.feed().size()));
     }
 
     private long sum(ToLongFunction<TableState> figure) {

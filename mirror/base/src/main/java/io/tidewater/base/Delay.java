@@ -22,9 +22,13 @@ public enum Delay {
     /** All else, which the kernel does not tell apart. */
     DISK_OR_LOCK;
 
+    public static final Metrics.Family COUNTERS = new Metrics.Family(
+            "slowest_queries_%s_seconds_total",
+            "cause", "What the time of the slowest 1% of dashboard queries went to.");
+
     /** The counter of the time that a query node's slowest 1% of dashboard queries gave to this. */
     public String gauge() {
-        return "slowest_queries_" + this + "_seconds_total";
+        return COUNTERS.reportedAs(this);
     }
 
     @Override

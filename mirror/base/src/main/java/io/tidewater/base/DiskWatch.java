@@ -29,7 +29,10 @@ public final class DiskWatch {
 
     /** It runs until the process ends. */
     public void start(Metrics metrics) {
-        metrics.watch(Gauges.DISK_SILENT_SECONDS, this::silentSeconds);
+        metrics.watch(
+                Gauges.DISK_SILENT_SECONDS,
+                "How long the node's disk has left a write unanswered.",
+                this::silentSeconds);
         Thread.ofPlatform().name("disk-watch").daemon().start(() -> {
             while (true) {
                 ask(this::touch);

@@ -60,7 +60,10 @@ public final class HighestPosition {
 
     /** Reports it, for capture to ask. */
     public void register(Metrics metrics) {
-        metrics.watch(Gauges.HIGHEST_POSITION, this::value);
+        metrics.watch(
+                Gauges.HIGHEST_POSITION,
+                "The highest position that this node has ever seen in the bucket.",
+                this::value);
     }
 
     /** A gauge is rounded, so this is a little lower. */

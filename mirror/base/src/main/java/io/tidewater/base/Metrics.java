@@ -6,11 +6,11 @@ import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.Meter;
-import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.Tags;
 import io.micrometer.core.instrument.Timer;
-import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
-import io.micrometer.core.instrument.simple.SimpleConfig;
-import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.micrometer.prometheusmetrics.PrometheusConfig;
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -22,21 +22,38 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.DoubleSupplier;
 import java.util.function.Supplier;
 import java.util.function.ToDoubleFunction;
+import java.util.regex.Pattern;
+import java.util.stream.LongStream;
 
-/** One node's figures, by {@code snake_case} name. Each appears in its report and at {@code /metrics}. */
+/**
+ * One node's figures. Each has a {@code snake_case} name that ends in its unit, and a sentence of help. Counters and gauges appear in
+ * the node's report and at {@code /metrics}, and histograms only there.
+ */
 public final class Metrics {
+    /** Figures that differ in one label. The report has its value in place of the name's {@code %s}. */
+    public record Family(String name, String label, String help) {
+        public String reportedAs(Object value) {
+            return name.formatted(value);
+        }
+    }
+
     private static final Duration WINDOW = Duration.ofSeconds(10);
 
-    private final CompositeMeterRegistry registry = new CompositeMeterRegistry();
+    /** The 30 s of the promise of freshness is among them. */
+    private static final Duration[] BUCKETS = LongStream.of(
+                    1, 2, 5, 10, 25, 50, 100, 250, 500, 1000, 2000, 5000, 10_000, 30_000, 120_000)
+            .mapToObj(Duration::ofMillis)
+            .toArray(Duration[]::new);
 
-    /** Timers are published only as the two figures that {@link #timer} names. */
-    private final MeterRegistry timers;
+    private static final Pattern ABSENT_SAMPLE = Pattern.compile("(?m)^[^#].* NaN\n");
+    private static final Pattern EMPTY_FAMILY = Pattern.compile("# HELP .*\n# TYPE .*\n(?=#|\\z)");
 
+    private final PrometheusMeterRegistry registry;
+    private final Map<String, Meter> reported = new ConcurrentSkipListMap<>();
     private final Map<String, RepeatedJob> jobs = new ConcurrentSkipListMap<>();
 
     public Metrics(Environment environment) {
-        registry.add(new SimpleMeterRegistry());
-        timers = new SimpleMeterRegistry(SimpleConfig.DEFAULT, new Clock() {
+        registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT, new PrometheusRegistry(), new Clock() {
             // It only ages the timers' windows, which must not jump with the wall clock.
             @Override
             public long wallTime() {
@@ -48,47 +65,91 @@ public final class Metrics {
                 return environment.nanoTime();
             }
         });
+        // The default would drop the "_created" from names such as client_objects_created_total.
+        registry.config().namingConvention((name, _, _) -> "tidewater_" + name);
     }
 
     /** Reported as {@code NAME_total}. */
-    public Counter counter(String name) {
-        return registry.counter(name + "_total");
+    public Counter counter(String name, String help) {
+        Counter counter = Counter.builder(name + "_total").description(help).register(registry);
+        reported.put(name + "_total", counter);
+        return counter;
     }
 
-    /** Reported as {@code NAME_seconds_total}, and as {@code NAME_p99_seconds} over the last five to ten seconds. */
-    public Timer timer(String name) {
-        Timer timer = Timer.builder(name)
+    /** A histogram, {@code NAME_seconds}. */
+    public Timer histogram(String name, String help, Tags labels) {
+        return buckets(name, help).tags(labels).register(registry);
+    }
+
+    /**
+     * A histogram, {@code NAME_duration_seconds}. It is reported as {@code NAME_seconds_total}, and as {@code NAME_p99_seconds} over the
+     * last five to ten seconds.
+     */
+    public Timer timer(String name, String help) {
+        Timer timer = buckets(name + "_duration", help)
                 .publishPercentiles(0.99)
                 .percentilePrecision(2)
                 .distributionStatisticExpiry(WINDOW)
                 .distributionStatisticBufferLength(2)
-                .register(timers);
-        watch(name + "_seconds_total", () -> timer.totalTime(TimeUnit.SECONDS));
+                .register(registry);
+        watch(name + "_seconds_total", help, () -> timer.totalTime(TimeUnit.SECONDS));
         watch(
                 name + "_p99_seconds",
+                help + " The 99th percentile of the last seconds.",
                 () -> timer.takeSnapshot().percentileValues()[0].value(TimeUnit.SECONDS));
         return timer;
     }
 
+    private static Timer.Builder buckets(String name, String help) {
+        return Timer.builder(name + "_seconds").description(help).serviceLevelObjectives(BUCKETS);
+    }
+
     /** Reads a figure whenever it is asked for, in place of any of that name. A name that ends in {@code _total} is a counter's. */
-    public void watch(String name, DoubleSupplier figure) {
-        registry.find(name).meters().forEach(registry::remove);
-        if (name.endsWith("_total")) {
-            FunctionCounter.builder(name, this, _ -> figure.getAsDouble()).register(registry);
-        } else {
-            Gauge.builder(name, figure::getAsDouble).register(registry);
-        }
+    public void watch(String name, String help, DoubleSupplier figure) {
+        watch(name, name, Tags.empty(), help, figure);
     }
 
     /** The same for a figure that is left out while its owner is absent, as a leader's are on a standby. */
-    public <T> void watch(String name, Supplier<Optional<T>> owner, ToDoubleFunction<T> figure) {
-        watch(name, () -> owner.get().map(figure::applyAsDouble).orElse(Double.NaN));
+    public <T> void watch(String name, String help, Supplier<Optional<T>> owner, ToDoubleFunction<T> figure) {
+        watch(name, help, whilePresent(owner, figure));
+    }
+
+    public void watch(Family family, Object value, DoubleSupplier figure) {
+        watch(
+                family.reportedAs(value),
+                family.name.replace("_%s", ""),
+                Tags.of(family.label, value.toString()),
+                family.help,
+                figure);
+    }
+
+    public <T> void watch(Family family, Object value, Supplier<Optional<T>> owner, ToDoubleFunction<T> figure) {
+        watch(family, value, whilePresent(owner, figure));
     }
 
     /** Reported as {@code NAME_age_seconds}, the time since its last success. */
-    public void watch(String name, RepeatedJob job) {
+    public void watch(String name, String help, RepeatedJob job) {
         jobs.put(name, job);
-        watch(name + "_age_seconds", job::secondsSinceSuccess);
+        watch(name + "_age_seconds", help, job::secondsSinceSuccess);
+    }
+
+    private static <T> DoubleSupplier whilePresent(Supplier<Optional<T>> owner, ToDoubleFunction<T> figure) {
+        return () -> owner.get().map(figure::applyAsDouble).orElse(Double.NaN);
+    }
+
+    private synchronized void watch(String key, String name, Tags labels, String help, DoubleSupplier figure) {
+        Optional.ofNullable(reported.get(key)).ifPresent(registry::remove);
+        reported.put(
+                key,
+                name.endsWith("_total")
+                        ? FunctionCounter.builder(name, this, _ -> figure.getAsDouble())
+                                .tags(labels)
+                                .description(help)
+                                .register(registry)
+                        : Gauge.builder(name, figure::getAsDouble)
+                                .tags(labels)
+                                .description(help)
+                                .register(registry));
     }
 
     /** A sentence for each watched job that keeps failing. */
@@ -96,30 +157,28 @@ public final class Metrics {
         return jobs.values().stream().flatMap(job -> job.problem().stream()).toList();
     }
 
-    /** A figure that is left out reads as NaN there. */
-    public void publishTo(MeterRegistry other) {
-        registry.add(other);
-    }
-
     /** One figure, without the cost of reading the others. */
     public OptionalDouble gauge(String name) {
-        return registry.find(name).gauges().stream()
-                .mapToDouble(Gauge::value)
-                .filter(value -> !Double.isNaN(value))
-                .findFirst();
+        Meter meter = reported.get(name);
+        double value =
+                meter == null ? Double.NaN : meter.measure().iterator().next().getValue();
+        return Double.isNaN(value) ? OptionalDouble.empty() : OptionalDouble.of(value);
     }
 
     /** In the form of {@link NodeReport#gauges}. */
     public Map<String, Number> gauges() {
         Map<String, Number> gauges = new TreeMap<>();
-        for (Meter meter : registry.getMeters()) {
-            double value = meter.measure().iterator().next().getValue();
-            if (DoubleMath.isMathematicalInteger(value)) {
-                gauges.put(meter.getId().getName(), (long) value);
-            } else if (!Double.isNaN(value)) {
-                gauges.put(meter.getId().getName(), value);
-            }
+        for (String name : reported.keySet()) {
+            gauge(name)
+                    .ifPresent(value ->
+                            gauges.put(name, DoubleMath.isMathematicalInteger(value) ? (Number) (long) value : value));
         }
         return gauges;
+    }
+
+    /** In Prometheus's text format, without the figures that the node does not have now. */
+    public String scrape() {
+        String present = ABSENT_SAMPLE.matcher(registry.scrape()).replaceAll("");
+        return EMPTY_FAMILY.matcher(present).replaceAll("");
     }
 }

@@ -21,23 +21,29 @@ public record SourceStatus(
         @Nullable Double lagSeconds,
         @Nullable Long backlogBytes,
         List<String> problems) {
-    public static final String POSITION = "position";
-    public static final String CAPTURED_POSITION = "captured";
-    public static final String LAG_SECONDS = "lag_seconds";
-    public static final String BACKLOG_BYTES = "backlog_bytes";
-    public static final String COPIED = "copied";
+    public static final Metrics.Family POSITION = family("position", "The end of this source's log.");
+    public static final Metrics.Family CAPTURED_POSITION =
+            family("captured", "This source's newest position in the bucket.");
+    public static final Metrics.Family LAG_SECONDS = family("lag_seconds", "How far the bucket is behind this source.");
+    public static final Metrics.Family BACKLOG_BYTES =
+            family("backlog_bytes", "Log that this source holds for capture.");
+    public static final Metrics.Family COPIED = family("copied", "1 once this source's first copy is in the bucket.");
 
     /** Stands for the empty name, and no source may have it. */
     static final String FIRST = "first";
 
-    private static final Pattern LISTING = Pattern.compile("mirrored_(.+)_" + CAPTURED_POSITION);
+    private static final Pattern LISTING = Pattern.compile(CAPTURED_POSITION.reportedAs("(.+)"));
 
     /** A source that works has a commit each second. */
     private static final double STALLED_SECONDS = 10;
 
-    /** The name of one of a source's gauges. */
-    public static String gauge(String source, String figure) {
-        return "mirrored_" + (source.isEmpty() ? FIRST : source) + "_" + figure;
+    private static Metrics.Family family(String figure, String help) {
+        return new Metrics.Family("mirrored_%s_" + figure, "source", help);
+    }
+
+    /** Its name among the gauges. */
+    public static String label(String source) {
+        return source.isEmpty() ? FIRST : source;
     }
 
     /** Begins each of its problems. */
@@ -61,8 +67,8 @@ public record SourceStatus(
     }
 
     private static SourceStatus of(String name, ClusterStatus.NodeStatus capture) {
-        Function<String, Optional<Number>> figure =
-                it -> Optional.ofNullable(capture.gauges().get(gauge(name, it)));
+        Function<Metrics.Family, Optional<Number>> figure =
+                it -> Optional.ofNullable(capture.gauges().get(it.reportedAs(label(name))));
         Optional<Double> lag = figure.apply(LAG_SECONDS).map(Number::doubleValue);
         long captured = figure.apply(CAPTURED_POSITION).orElse(0).longValue();
         return new SourceStatus(

@@ -74,10 +74,14 @@ public final class CaptureWorker implements Node {
     private CaptureWorker start(Metrics metrics) {
         metrics.watch(
                 Gauges.CAPTURED_POSITION,
+                "The newest position known to be in the bucket.",
                 this::published,
                 entry -> entry.through().value());
-        metrics.watch("captured_rows_total", this::published, MetalogEntry::totalRows);
-        metrics.watch(Gauges.CAPTURE_CPU_SECONDS, () -> closed ? Double.NaN : cpuNanos.sum() / 1e9);
+        metrics.watch("captured_rows_total", "Changes captured.", this::published, MetalogEntry::totalRows);
+        metrics.watch(
+                Gauges.CAPTURE_CPU_SECONDS,
+                "Processor time of capture's threads.",
+                () -> closed ? Double.NaN : cpuNanos.sum() / 1e9);
         reader.start();
         return this;
     }

@@ -51,8 +51,8 @@ public final class Companion implements AutoCloseable {
                 .build(version -> PostgresPrograms.find(programsSetting, version));
         holders = new Semaphore(limits.holders());
         spoolRoom = new AtomicLong(limits.spillBytes());
-        starts = context.metrics().counter("companion_starts");
-        runs = context.metrics().counter("companion_runs");
+        starts = context.metrics().counter("companion_starts", "Starts of the companion.");
+        runs = context.metrics().counter("companion_runs", "Statements that the companion ran.");
     }
 
     public boolean isOn() {

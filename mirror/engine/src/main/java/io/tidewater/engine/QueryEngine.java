@@ -94,17 +94,22 @@ public final class QueryEngine implements AutoCloseable {
         admission = new Admission(limits, new MemoryGuard(limits.nodeBytes(), false));
         workers = new Workers(limits, admission::contestedTurns, metrics);
         results = new ResultCache(limits.resultCacheBytes());
-        metrics.watch("queries_running", admission::running);
-        metrics.watch("queries_queued", admission::queued);
-        metrics.watch("queries_refused_total", () -> admission.refused() + refusals.sum());
-        metrics.watch("cores_for_large_queries", admission::placesForLarge);
-        metrics.watch("heavy_queries_total", heavyRuns::sum);
+        metrics.watch("queries_running", "Queries that hold a place.", admission::running);
+        metrics.watch("queries_queued", "Queries that wait for a place.", admission::queued);
+        metrics.watch(
+                "queries_refused_total", "Queries refused under overload.", () -> admission.refused() + refusals.sum());
+        metrics.watch("cores_for_large_queries", "Cores that large queries may use now.", admission::placesForLarge);
+        metrics.watch("heavy_queries_total", "Queries that ran as heavy.", heavyRuns::sum);
         metrics.watch(
                 "engine_memory_bytes",
+                "Memory that DuckDB uses, here and in the worker.",
                 () -> quick.usedBytes() + MemoryAccount.STRINGS.usedBytes() + workers.usedBytes());
-        metrics.watch("statement_memory_bytes", MemoryAccount.STATEMENTS::usedBytes);
-        metrics.watch("quick_queries_in_worker_total", quickRunsInWorker::sum);
-        metrics.watch("result_cache_hits_total", results::hits);
+        metrics.watch(
+                "statement_memory_bytes",
+                "Heap that statements hold for their data.",
+                MemoryAccount.STATEMENTS::usedBytes);
+        metrics.watch("quick_queries_in_worker_total", "Quick queries that ran in the worker.", quickRunsInWorker::sum);
+        metrics.watch("result_cache_hits_total", "Queries answered from the result cache.", results::hits);
     }
 
     /** Does a statement's work on its session's thread, within the node's memory for statements. */

@@ -471,9 +471,17 @@ public final class MirrorFollower implements Mirror, AutoCloseable {
         return new NodeReport(serving, false, problems);
     }
 
+    private double stalenessSeconds(Database database) {
+        return follower.confirmed(database)
+                .filter(snapshot -> snapshot.freshAsOf().getEpochSecond() > 0)
+                .map(snapshot -> Math.max(0, reads.staleness(snapshot).toMillis() / 1e3))
+                .orElse(Double.NaN);
+    }
+
     public void register(Metrics metrics) {
         metrics.watch(
                 Gauges.CAPTURED_POSITION,
+                "The newest position known to be in the bucket.",
                 // The node's folder keeps this figure, and peers go by it.
                 () -> follower.timeline()
                         .filter(_ -> !follower.restoreGuard().isUnconfirmed())
@@ -481,43 +489,59 @@ public final class MirrorFollower implements Mirror, AutoCloseable {
                 history -> history.end(history.headBatch()).position().value());
         metrics.watch(
                 Gauges.APPLIED_POSITION,
+                "The newest position known to be in the target tables.",
                 () -> follower.confirmed(Database.APPLIED),
                 applied -> applied.position().value());
         Supplier<Optional<MirrorSnapshot>> live = () -> follower.confirmed(Database.LIVE);
         metrics.watch(
-                Gauges.LIVE_POSITION, live, snapshot -> snapshot.position().value());
-        metrics.watch("unreadable_tables", live, MirrorSnapshot::unreadableTables);
-        Map.of(Gauges.LAG_SECONDS, Database.LIVE, "applied_age_seconds", Database.APPLIED)
-                .forEach((gauge, database) -> metrics.watch(
-                        gauge,
-                        () -> follower.confirmed(database)
-                                .filter(snapshot -> snapshot.freshAsOf().getEpochSecond() > 0),
-                        snapshot -> Math.max(0, reads.staleness(snapshot).toMillis() / 1e3)));
+                Gauges.LIVE_POSITION,
+                "The position that live serves.",
+                live,
+                snapshot -> snapshot.position().value());
+        metrics.watch(
+                "unreadable_tables", "Tables that are closed to queries.", live, MirrorSnapshot::unreadableTables);
+        metrics.watch(Gauges.LAG_SECONDS, "How far live is behind the source.", () -> stalenessSeconds(Database.LIVE));
+        metrics.watch(
+                "applied_age_seconds",
+                "How far applied is behind the source.",
+                () -> stalenessSeconds(Database.APPLIED));
         Storage storage = follower.storage();
         BoundedCache pieces = storage.pieces().budget();
-        metrics.watch("memory_cache_bytes", pieces::usedBytes);
-        metrics.watch("heap_cache_bytes", storage.memory()::usedBytes);
+        metrics.watch("memory_cache_bytes", "Columns cached outside the heap.", pieces::usedBytes);
+        metrics.watch("heap_cache_bytes", "What is cached on the heap.", storage.memory()::usedBytes);
         metrics.watch(
                 "memory_cache_loads_total",
+                "Loads into the caches in memory.",
                 () -> pieces.loads() + storage.memory().loads());
-        metrics.watch("disk_cache_bytes", storage.disk()::usedBytes);
+        metrics.watch("disk_cache_bytes", "What is cached on disk.", storage.disk()::usedBytes);
         metrics.watch(
                 "kept_page_bytes",
+                "Pages of its tenants that this node keeps.",
                 () -> follower.pageKeeper().map(PageKeeper::keptBytes).orElse(0L));
         metrics.watch(
-                Gauges.LACKING_PAGE_BYTES, () -> follower.lackingPageBytes().orElse(0));
+                Gauges.LACKING_PAGE_BYTES,
+                "Pages of its tenants that it has yet to fetch.",
+                () -> follower.lackingPageBytes().orElse(0));
         Supplier<Optional<TableCaches>> caches = () -> follower.timeline().map(Timeline::caches);
-        metrics.watch("tail_bytes", caches, now -> now.tails().bytes());
-        metrics.watch("fetches_total", storage::fetches);
-        metrics.watch("fetched_bytes_total", storage::bytesFetched);
+        metrics.watch(
+                "tail_bytes",
+                "Pending changes held by tenant.",
+                caches,
+                now -> now.tails().bytes());
+        metrics.watch("fetches_total", "Fetches from the store into the caches.", storage::fetches);
+        var fetched = new Metrics.Family("fetched_%s_bytes_total", "kind", "Bytes fetched into the caches.");
         for (Cargo cargo : Cargo.values()) {
-            metrics.watch(
-                    "fetched_%s_bytes_total".formatted(Ascii.toLowerCase(cargo.name())),
-                    () -> storage.bytesFetched(cargo));
+            metrics.watch(fetched, Ascii.toLowerCase(cargo.name()), () -> storage.bytesFetched(cargo));
         }
         agreeing.map(Agreeing::agreement).ifPresent(agreement -> {
-            metrics.watch("membership_number", () -> agreement.membership().number());
-            metrics.watch("member", () -> agreement.membership().settled().contains(agreement.self()) ? 1 : 0);
+            metrics.watch(
+                    "membership_number",
+                    "The number of the query nodes' membership.",
+                    () -> agreement.membership().number());
+            metrics.watch(
+                    "member",
+                    "1 if this node takes part in ordering reads.",
+                    () -> agreement.membership().settled().contains(agreement.self()) ? 1 : 0);
         });
     }
 

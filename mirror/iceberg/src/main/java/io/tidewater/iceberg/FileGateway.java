@@ -47,7 +47,8 @@ final class FileGateway {
         this.readers = readers;
         this.connections = connections;
         this.environment = context.environment();
-        this.bytesServed = context.metrics().counter("catalog_file_bytes");
+        this.bytesServed =
+                context.metrics().counter("catalog_file_bytes", "Bytes of files served to Iceberg's clients.");
         this.store = store;
         this.versions = versions;
     }

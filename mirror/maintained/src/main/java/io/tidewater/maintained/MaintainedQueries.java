@@ -139,12 +139,14 @@ public final class MaintainedQueries implements AutoCloseable {
 
     public void register(Metrics metrics) {
 
-        metrics.watch(Gauges.SHAPES, running::size);
+        metrics.watch(Gauges.SHAPES, "Maintained queries, built or not.", running::size);
         metrics.watch(
                 Gauges.SHAPE_BUILDS,
+                "Maintained queries being built.",
                 () -> running.stream().filter(KeptShape::isBuilding).count());
         metrics.watch(
                 "maintained_bytes",
+                "Memory of maintained queries.",
                 () -> running.stream().mapToLong(KeptShape::bytes).sum());
     }
 

@@ -7,6 +7,8 @@ import com.google.common.cache.CacheBuilder;
 import com.google.common.collect.Comparators;
 import com.google.common.io.ByteStreams;
 import com.google.common.primitives.Ints;
+import io.micrometer.core.instrument.Tags;
+import io.micrometer.core.instrument.Timer;
 import io.tidewater.base.ClusterConfig;
 import io.tidewater.base.ClusterTls;
 import io.tidewater.base.Gauges;
@@ -24,8 +26,11 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Function;
@@ -56,6 +61,13 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
      */
     public static final String HOLDERS = "Tidewater-Holders";
 
+    private enum Operation {
+        GET,
+        PUT,
+        LIST,
+        DELETE
+    }
+
     private static final int MAX_KEYS_PER_PAGE = 1000;
     private static final int HTTP_RANGE_NOT_SATISFIABLE = 416;
 
@@ -73,6 +85,8 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
     private final Endpoints endpoints;
     private final UploadHeaders uploadHeaders;
     private final LongAdder requests = new LongAdder();
+    private final LongAdder failures = new LongAdder();
+    private final Map<Operation, Timer> times = new ConcurrentHashMap<>();
     private final LongAdder objectsCreated = new LongAdder();
     private final LongAdder bytesCreated = new LongAdder();
     private final LongAdder bytesFetched = new LongAdder();
@@ -128,7 +142,7 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
             if (cutOff.remove(key) && get(key, 0, 1).isPresent()) {
                 return new CreateResult.Exists();
             }
-            return call("PUT " + key, client -> put(client, key, bytes));
+            return call(Operation.PUT, key, client -> put(client, key, bytes));
         } catch (StoreException e) {
             if (bytes.length > SENT_AT_ONCE_BYTES && !e.permanent()) {
                 cutOff.add(key);
@@ -139,7 +153,7 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
 
     @Override
     public Optional<byte[]> get(String key) {
-        return call("GET " + key, null, clients -> {
+        return call(Operation.GET, key, null, clients -> {
             try {
                 return clients.absentKeys()
                         .askAgain(key)
@@ -165,7 +179,7 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
             sent.set(size);
             return arrays.apply(size);
         };
-        Optional<byte[]> bytes = call("GET " + key, key, clients -> {
+        Optional<byte[]> bytes = call(Operation.GET, key, key, clients -> {
             try {
                 return clients.ranges()
                         .get(
@@ -197,7 +211,8 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
         while (objects.size() < limit && (page == null || Boolean.TRUE.equals(page.isTruncated()))) {
             String token = page == null ? null : page.nextContinuationToken();
             page = call(
-                    "LIST " + prefix,
+                    Operation.LIST,
+                    prefix,
                     client -> client.listObjectsV2(request -> request.bucket(location.bucket())
                             .prefix(location.prefix() + prefix)
                             .startAfter(after.isEmpty() ? null : location.prefix() + after)
@@ -219,7 +234,7 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
 
     @Override
     public void delete(String key) {
-        call("DELETE " + key, client -> {
+        call(Operation.DELETE, key, client -> {
             try {
                 return client.deleteObject(
                         request -> request.bucket(location.bucket()).key(location.prefix() + key));
@@ -230,13 +245,23 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
     }
 
     public void register(Metrics metrics) {
-        metrics.watch(Gauges.STORE_REQUESTS, requests::sum);
+        for (Operation operation : Operation.values()) {
+            times.put(
+                    operation,
+                    metrics.histogram(
+                            "client_store_request_duration",
+                            "Time of requests to the store.",
+                            Tags.of("operation", operation.name())));
+        }
+        metrics.watch("client_store_failures_total", "Requests to the store that failed.", failures::sum);
+        metrics.watch(Gauges.STORE_REQUESTS, "Requests sent to the store.", requests::sum);
         metrics.watch(
                 Gauges.STORE_SILENCE_SECONDS,
+                "Time since the store last answered.",
                 () -> Duration.ofNanos(System.nanoTime() - answeredNanos).toSeconds());
-        metrics.watch(Gauges.OBJECTS_CREATED, objectsCreated::sum);
-        metrics.watch(Gauges.BYTES_CREATED, bytesCreated::sum);
-        metrics.watch(Gauges.BYTES_FETCHED, bytesFetched::sum);
+        metrics.watch(Gauges.OBJECTS_CREATED, "Objects created in the store.", objectsCreated::sum);
+        metrics.watch(Gauges.BYTES_CREATED, "Bytes written to the store.", bytesCreated::sum);
+        metrics.watch(Gauges.BYTES_FETCHED, "Bytes read from the store.", bytesFetched::sum);
     }
 
     public ReadSigner readSigner() {
@@ -307,23 +332,26 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
         return Optional.of(bytes);
     }
 
-    private <T> T call(String what, Function<S3Client, T> request) {
-        return call(what, null, clients -> request.apply(clients.sdk()));
+    private <T> T call(Operation operation, String key, Function<S3Client, T> request) {
+        return call(operation, key, null, clients -> request.apply(clients.sdk()));
     }
 
-    private <T> T call(String what, @Nullable String reads, Function<Endpoints.Clients, T> request) {
+    private <T> T call(
+            Operation operation, String key, @Nullable String reads, Function<Endpoints.Clients, T> request) {
         requests.increment();
+        long startNanos = System.nanoTime();
         try {
             T answer = endpoints.call(reads, request);
             answeredNanos = System.nanoTime();
             return answer;
         } catch (S3Exception e) {
+            failures.increment();
             int status = e.statusCode();
             String code = e.awsErrorDetails().errorCode();
             String message = "%s answered %s with %d %s: %s"
                     .formatted(
                             location.url(""),
-                            what,
+                            operation + " " + key,
                             status,
                             code,
                             e.awsErrorDetails().errorMessage());
@@ -336,12 +364,18 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
                     || status == HttpURLConnection.HTTP_MOVED_PERM;
             throw new StoreException(message, e, permanent);
         } catch (SdkException | UncheckedIOException e) {
+            failures.increment();
             throw new StoreException(
                     "%s cannot be reached (%s)"
                             .formatted(
                                     location.url(""), Throwables.getRootCause(e).getMessage()),
                     e,
                     false);
+        } finally {
+            Timer timer = times.get(operation);
+            if (timer != null) {
+                timer.record(System.nanoTime() - startNanos, TimeUnit.NANOSECONDS);
+            }
         }
     }
 }

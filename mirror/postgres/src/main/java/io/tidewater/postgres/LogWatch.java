@@ -41,10 +41,19 @@ public final class LogWatch implements Node {
         this.node = node;
         Metrics metrics = context.metrics();
         Supplier<Optional<LogBound>> guarded = () -> latest.filter(LogBound::guarded);
-        metrics.watch(Gauges.SOURCE_BACKLOG_BYTES, () -> latest, LogBound::backlog);
-        metrics.watch("source_log_bytes_per_second", () -> latest, LogBound::bytesPerSecond);
-        metrics.watch("source_guard_room_bytes", guarded, LogBound::room);
-        metrics.watch("source_guard_used_ratio", guarded, LogBound::usedShare);
+        metrics.watch(
+                Gauges.SOURCE_BACKLOG_BYTES, "Log that the source holds for capture.", () -> latest, LogBound::backlog);
+        metrics.watch(
+                "source_log_bytes_per_second",
+                "How fast PostgreSQL writes WAL.",
+                () -> latest,
+                LogBound::bytesPerSecond);
+        metrics.watch("source_guard_room_bytes", "WAL left until PostgreSQL refuses writes.", guarded, LogBound::room);
+        metrics.watch(
+                "source_guard_used_ratio",
+                "The used share of the bound. At 1, writes are refused.",
+                guarded,
+                LogBound::usedShare);
     }
 
     public static Node around(NodeContext context, Node node) {

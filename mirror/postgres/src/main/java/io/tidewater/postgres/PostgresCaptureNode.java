@@ -65,16 +65,16 @@ public final class PostgresCaptureNode implements Node {
 
     /** The figures of one of several sources. */
     private void register(Metrics metrics, String name) {
+        String label = SourceStatus.label(name);
         Supplier<Optional<SourceMark>> mark = () -> markOf(name);
         Supplier<Optional<LogFollower.Progress>> progress =
                 () -> markOf(name).map(_ -> sources().get(name)).flatMap(PostgresSource::progress);
-        metrics.watch(SourceStatus.gauge(name, SourceStatus.CAPTURED_POSITION), mark, SourceMark::position);
+        metrics.watch(SourceStatus.CAPTURED_POSITION, label, mark, SourceMark::position);
         metrics.watch(
-                SourceStatus.gauge(name, SourceStatus.COPIED),
-                mark,
-                it -> isCopied(it.source().name()) ? 1 : 0);
+                SourceStatus.COPIED, label, mark, it -> isCopied(it.source().name()) ? 1 : 0);
         metrics.watch(
-                SourceStatus.gauge(name, SourceStatus.LAG_SECONDS),
+                SourceStatus.LAG_SECONDS,
+                label,
                 () -> mark.get().filter(it -> it.freshAsOfMicros() > 0),
                 it -> Math.max(
                         0,
@@ -82,11 +82,10 @@ public final class PostgresCaptureNode implements Node {
                                         .toMillis()
                                 / 1e3));
         metrics.watch(
-                SourceStatus.gauge(name, SourceStatus.POSITION),
-                () -> progress.get().flatMap(PostgresCaptureNode::endOfLog),
-                end -> end);
+                SourceStatus.POSITION, label, () -> progress.get().flatMap(PostgresCaptureNode::endOfLog), end -> end);
         metrics.watch(
-                SourceStatus.gauge(name, SourceStatus.BACKLOG_BYTES),
+                SourceStatus.BACKLOG_BYTES,
+                label,
                 () -> progress.get().flatMap(LogFollower.Progress::health),
                 PostgresCaptureNode::backlog);
     }
@@ -136,28 +135,73 @@ public final class PostgresCaptureNode implements Node {
 
     private void register(Metrics metrics) {
         Supplier<Optional<PostgresSource>> active = () -> Optional.of(source).filter(_ -> !isStandingBy());
-        metrics.watch("row_index_loads_total", active, PostgresSource::indexLoads);
-        metrics.watch("large_value_lookups_total", active, PostgresSource::valueLookups);
+        metrics.watch(
+                "row_index_loads_total",
+                "Tables read from the mirror to index their rows.",
+                active,
+                PostgresSource::indexLoads);
+        metrics.watch(
+                "large_value_lookups_total",
+                "Searches of the mirror for values that updates left out.",
+                active,
+                PostgresSource::valueLookups);
         Supplier<Optional<LogFollower.Progress>> progress = () -> active.get().flatMap(PostgresSource::progress);
-        metrics.watch(Gauges.COMMITS, progress, LogFollower.Progress::commits);
-        metrics.watch("catch_ups_total", progress, LogFollower.Progress::catchUps);
-        metrics.watch("standby_stretches_total", progress, LogFollower.Progress::standbyStretches);
-        metrics.watch("standby_reads_total", progress, LogFollower.Progress::standbyReads);
-        metrics.watch("large_value_snapshot_reads_total", progress, LogFollower.Progress::trailingReads);
-        metrics.watch("catch_up_hand_overs_total", progress, LogFollower.Progress::handOvers);
-        metrics.watch("failed_catch_ups_total", progress, LogFollower.Progress::failedCatchUps);
-        metrics.watch("stream_stalls_total", progress, LogFollower.Progress::stalls);
-        metrics.watch("streamed_changes_total", progress, LogFollower.Progress::streamedMessages);
-        metrics.watch("transactions_read_again_total", progress, LogFollower.Progress::rereads);
-        metrics.watch("copied_rows_total", progress, LogFollower.Progress::copiedRows);
-        metrics.watch("audited_rows_total", progress, LogFollower.Progress::auditedRows);
-        metrics.watch("audit_repairs_total", progress, LogFollower.Progress::auditRepairs);
+        metrics.watch(Gauges.COMMITS, "The source's commits.", progress, LogFollower.Progress::commits);
+        metrics.watch(
+                "catch_ups_total", "Times that capture had to catch up.", progress, LogFollower.Progress::catchUps);
+        metrics.watch(
+                "standby_stretches_total",
+                "Stretches of WAL that a standby decoded.",
+                progress,
+                LogFollower.Progress::standbyStretches);
+        metrics.watch(
+                "standby_reads_total",
+                "Reads of copies and audits that a standby served.",
+                progress,
+                LogFollower.Progress::standbyReads);
+        metrics.watch(
+                "large_value_snapshot_reads_total",
+                "Reads of large values from an older snapshot.",
+                progress,
+                LogFollower.Progress::trailingReads);
+        metrics.watch(
+                "catch_up_hand_overs_total",
+                "Catch-ups that ended in a hand-over to another slot.",
+                progress,
+                LogFollower.Progress::handOvers);
+        metrics.watch(
+                "failed_catch_ups_total", "Catch-ups that failed.", progress, LogFollower.Progress::failedCatchUps);
+        metrics.watch(
+                "stream_stalls_total",
+                "Times that the stream of changes stalled.",
+                progress,
+                LogFollower.Progress::stalls);
+        metrics.watch(
+                "streamed_changes_total",
+                "Changes received before their transactions committed.",
+                progress,
+                LogFollower.Progress::streamedMessages);
+        metrics.watch(
+                "transactions_read_again_total",
+                "Transactions that were decoded again.",
+                progress,
+                LogFollower.Progress::rereads);
+        metrics.watch("copied_rows_total", "Rows read by copies.", progress, LogFollower.Progress::copiedRows);
+        metrics.watch(
+                "audited_rows_total", "Rows compared with the source.", progress, LogFollower.Progress::auditedRows);
+        metrics.watch(
+                "audit_repairs_total",
+                "Tables that differed from the source, and were copied again.",
+                progress,
+                LogFollower.Progress::auditRepairs);
         metrics.watch(
                 Gauges.SOURCE_POSITION,
+                "The position of the source's last commit.",
                 () -> progress.get().flatMap(PostgresCaptureNode::endOfLog),
                 this::positionWith);
         metrics.watch(
                 Gauges.SOURCE_BACKLOG_BYTES,
+                "Log that the source holds for capture.",
                 () -> progress.get().flatMap(LogFollower.Progress::health),
                 PostgresCaptureNode::backlog);
     }

@@ -97,7 +97,7 @@ public final class QueryNode implements Node {
                 context.environment(),
                 context.get(Settings.QUERY_ACCESS_TIMEOUT),
                 context.get(Settings.QUERY_SOURCE_ACCESS_TIMEOUT));
-        context.metrics().watch("users_read", users.reading());
+        context.metrics().watch("users_read", "Time since the list of users was last read.", users.reading());
         backend = new QueryBackend(context, mirror, engine, shapes, users, peers, status);
         server = PgServer.start(
                 ServerOptions.on(context.self().host(), context.self().port())

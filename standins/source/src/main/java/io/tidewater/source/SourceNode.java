@@ -124,25 +124,42 @@ public final class SourceNode implements Node {
     }
 
     private void register(Metrics metrics) {
-        metrics.watch("source_history_checked", () -> history.matched() ? 1 : 0);
-        metrics.watch("source_lock_waits_total", this::transactionManager, TransactionManager::lockWaits);
-        metrics.watch("source_early_commits_total", this::transactionManager, TransactionManager::earlyCommits);
+        metrics.watch(
+                "source_history_checked",
+                "1 once the source has matched its log with the bucket.",
+                () -> history.matched() ? 1 : 0);
+        metrics.watch(
+                "source_lock_waits_total",
+                "Waits for a lock.",
+                this::transactionManager,
+                TransactionManager::lockWaits);
+        metrics.watch(
+                "source_early_commits_total",
+                "Commits that released their locks early.",
+                this::transactionManager,
+                TransactionManager::earlyCommits);
         Supplier<Optional<Replica>> leading = () -> transactionManager().map(TransactionManager::replica);
         metrics.watch(
                 Gauges.SOURCE_POSITION,
+                "The position of the source's last commit.",
                 leading,
                 replica -> replica.state().head().position());
         metrics.watch(
                 Gauges.SOURCE_BACKLOG_BYTES,
+                "Log that the source holds for capture.",
                 leading,
                 replica -> replica.backlog().bytes());
-        metrics.watch(Gauges.COMMITS, leading, Replica::commitsApplied);
+        metrics.watch(Gauges.COMMITS, "The source's commits.", leading, Replica::commitsApplied);
         metrics.watch(
                 "source_open_large_transactions",
+                "Large transactions that are open.",
                 leading,
                 replica -> replica.state().open().size());
         metrics.watch(
-                "source_sweeps_pending", leading, replica -> replica.sweeper().choresLeft());
+                "source_sweeps_pending",
+                "Clean-ups that the source has yet to do.",
+                leading,
+                replica -> replica.sweeper().choresLeft());
     }
 
     private void open() throws IOException {

@@ -93,9 +93,9 @@ public final class StoreNode implements Node {
                 config.nodes(Role.STORE).stream().collect(Collectors.toMap(NodeSpec::name, NodeSpec::address)),
                 context.environment());
         this.s3 = new S3Handler(signatures(context), bucket, new Weather(context));
-        context.metrics().watch("store_requests_total", s3::requests);
-        context.metrics().watch("store_unavailable_total", s3::unavailable);
-        context.metrics().watch("store_repairs_total", upkeep::repairs);
+        context.metrics().watch("store_requests_total", "Requests that this store node received.", s3::requests);
+        context.metrics().watch("store_unavailable_total", "Requests that it could not serve.", s3::unavailable);
+        context.metrics().watch("store_repairs_total", "Copies of objects that it repaired.", upkeep::repairs);
 
         LifeCycle.start(stopLater(
                 Http.server("blobs", self.host(), self.extraPort(), tls, new BlobHandler(disk, tenure, token))));

@@ -38,10 +38,14 @@ final class Voter implements AutoCloseable {
         Metrics metrics = context.metrics();
         Supplier<Optional<Query.Summary>> summary =
                 () -> replica.status().leading() ? Optional.of(machine.summary()) : Optional.empty();
-        metrics.watch(Gauges.STORE_OBJECTS, summary, Query.Summary::objects);
-        metrics.watch(Gauges.STORE_BYTES, summary, Query.Summary::bytes);
-        metrics.watch("store_copies_to_move", summary, Query.Summary::moves);
-        metrics.watch("store_term", () -> replica.status().term());
+        metrics.watch(Gauges.STORE_OBJECTS, "Objects in the bucket.", summary, Query.Summary::objects);
+        metrics.watch(Gauges.STORE_BYTES, "Bytes in the bucket, each counted once.", summary, Query.Summary::bytes);
+        metrics.watch(
+                "store_copies_to_move", "Copies of objects that have yet to be moved.", summary, Query.Summary::moves);
+        metrics.watch(
+                "store_term",
+                "The term of the store's leader.",
+                () -> replica.status().term());
     }
 
     boolean isAdmitted() {

@@ -41,9 +41,10 @@ public final class Workers implements AutoCloseable {
         this.limits = limits;
         this.quickAnswers = quickAnswers;
 
-        starts = metrics.counter("worker_starts");
+        starts = metrics.counter("worker_starts", "Starts of the worker for heavy queries.");
         metrics.watch(
                 Gauges.WORKER_PID,
+                "The worker's process id.",
                 () -> Optional.ofNullable(current).flatMap(WorkerProcess::handle),
                 ProcessHandle::pid);
     }

@@ -84,7 +84,11 @@ public final class LinkedPeers implements QueryPeers, AutoCloseable {
         port.offer(GREETING, (in, out) -> answer(new DataInputStream(in), new DataOutputStream(out)));
         context.config().nodes(Role.QUERY).forEach(node -> learnOf(PeerAddress.of(node), true));
         watch.scheduleWithFixedDelay(this::watch, 0, WATCH_PERIOD.toMillis(), TimeUnit.MILLISECONDS);
-        context.metrics().watch("peers_serving", () -> serving().size());
+        context.metrics()
+                .watch(
+                        "peers_serving",
+                        "Other query nodes that take work.",
+                        () -> serving().size());
     }
 
     /** @param own is asked at each probe, so it must answer at once. Until this call the node is {@link Standing#ABSENT}. */

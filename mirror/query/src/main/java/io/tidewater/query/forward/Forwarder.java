@@ -97,8 +97,8 @@ public final class Forwarder {
                 context.environment(),
                 context.metrics());
         routeSettings = Router.settings(context);
-        answered = context.metrics().counter("owner_answers");
-        declined = context.metrics().counter("owner_declines");
+        answered = context.metrics().counter("owner_answers", "Queries that an owner answered for this node.");
+        declined = context.metrics().counter("owner_declines", "Queries that an owner left to this node.");
     }
 
     /** What a run must be bound with if it is to be passed on. */

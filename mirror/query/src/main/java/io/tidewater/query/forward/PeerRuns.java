@@ -79,7 +79,7 @@ public final class PeerRuns {
         this.router = router;
         this.plans = plans;
         environment = context.environment();
-        runs = context.metrics().counter("runs_for_peers");
+        runs = context.metrics().counter("runs_for_peers", "Queries computed for other nodes.");
         settings = Caffeine.newBuilder()
                 .executor(Runnable::run)
                 .maximumSize(16)

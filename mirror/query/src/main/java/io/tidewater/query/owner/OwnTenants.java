@@ -71,7 +71,11 @@ public final class OwnTenants implements AutoCloseable {
         this.division = division;
         this.own = own;
         environment = context.environment();
-        context.metrics().watch("tenant_share", () -> (double) self.standing().share() / Standing.WHOLE_SHARE);
+        context.metrics()
+                .watch(
+                        "tenant_share",
+                        "The share of its tenants that this node has taken over.",
+                        () -> (double) self.standing().share() / Standing.WHOLE_SHARE);
     }
 
     /** The node owns no tenant from now until it can answer. */

@@ -52,7 +52,7 @@ public final class OwnerCalls {
         overdueNanos = overdue.toNanos();
         this.owners = owners;
         this.environment = environment;
-        hedges = metrics.counter("owner_hedges");
+        hedges = metrics.counter("owner_hedges", "Queries for which a second owner was asked.");
     }
 
     public OwnerReply ask(QueryPeer owner, TenantHash tenant, Request request, Cancellation cancellation) {

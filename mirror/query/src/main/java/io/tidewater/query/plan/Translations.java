@@ -173,7 +173,7 @@ public final class Translations {
             Caffeine.newBuilder().executor(Runnable::run).weakValues().build();
 
     public Translations(Metrics metrics) {
-        made = metrics.counter("translations");
+        made = metrics.counter("translations", "Statements translated.");
     }
 
     /** A request without a text, from which all that are translated here must be made. */

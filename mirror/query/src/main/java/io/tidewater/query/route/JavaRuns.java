@@ -47,8 +47,8 @@ public final class JavaRuns {
 
     JavaRuns(NodeContext context, QueryEngine engine) {
         this.engine = engine;
-        answered = context.metrics().counter("java_answers");
-        handedOver = context.metrics().counter("java_handovers");
+        answered = context.metrics().counter("java_answers", "Queries answered in Java.");
+        handedOver = context.metrics().counter("java_handovers", "Queries that Java began and gave up.");
     }
 
     /** A session may lower the node's limit. */

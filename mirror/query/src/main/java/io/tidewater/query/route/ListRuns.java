@@ -31,7 +31,7 @@ final class ListRuns {
 
     ListRuns(NodeContext context, JavaRuns java) {
         this.java = java;
-        stopped = context.metrics().counter("lists_stopped_early");
+        stopped = context.metrics().counter("lists_stopped_early", "Lists that ended without reading all rows.");
     }
 
     Outcome run(CompiledQuery compiled, BoundQuery query, Listing list) {

@@ -63,7 +63,7 @@ public final class MaintainedAnswers {
         this.shapes = shapes;
         this.engine = engine;
         checks = new SpotChecks(context, engine, shapes.policy().checkPause());
-        hits = context.metrics().counter("maintained_answers");
+        hits = context.metrics().counter("maintained_answers", "Queries answered from a maintained state.");
     }
 
     /**

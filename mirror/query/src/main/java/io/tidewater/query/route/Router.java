@@ -62,7 +62,7 @@ public final class Router {
         java = new JavaRuns(context, engine);
         lists = new ListRuns(context, java);
         this.spread = spread;
-        duckDbRuns = context.metrics().counter("duckdb_runs");
+        duckDbRuns = context.metrics().counter("duckdb_runs", "Queries that went to DuckDB.");
         maxJavaRows = context.get(Settings.QUERY_JAVA_ROWS);
     }
 

@@ -55,9 +55,9 @@ final class SpotChecks {
         this.engine = engine;
         this.pause = pause;
         environment = context.environment();
-        done = context.metrics().counter("maintained_checks");
+        done = context.metrics().counter("maintained_checks", "Maintained answers compared with a scan's.");
         job = new RepeatedJob(environment, "check maintained answers", Duration.ofMinutes(10));
-        context.metrics().watch("maintained_check", job);
+        context.metrics().watch("maintained_check", "Time since a maintained answer was last checked.", job);
         dueNanos = new AtomicLong(environment.nanoTime());
     }
 

@@ -100,7 +100,8 @@ public final class QueryBackend implements Backend, AutoCloseable {
                 activity,
                 new Workload(context.environment()),
                 new QueryMeters(context.environment(), context.metrics()));
-        context.metrics().watch("connections", shared.activity().sessions()::count);
+        context.metrics()
+                .watch("connections", "Clients' connections.", shared.activity().sessions()::count);
     }
 
     public static ThreadFactory sessionThreads() {

@@ -9,9 +9,9 @@ import io.tidewater.base.Metrics;
 public record QueryMeters(Counter answered, Counter failed, Timer firstRow, SlowestQueries slowest) {
     public QueryMeters(Environment environment, Metrics metrics) {
         this(
-                metrics.counter("queries"),
-                metrics.counter("queries_failed"),
-                metrics.timer("query"),
+                metrics.counter("queries", "Queries answered."),
+                metrics.counter("queries_failed", "Queries that failed."),
+                metrics.timer("query", "Time from a query's arrival to its first row."),
                 new SlowestQueries(environment, metrics));
     }
 }

@@ -35,12 +35,12 @@ public final class SlowestQueries {
 
     SlowestQueries(Environment environment, Metrics metrics) {
         this.environment = environment;
-        times = metrics.timer("dashboard_query");
+        times = metrics.timer("dashboard_query", "Time of queries that are not known as costly, answered or not.");
         refreshedNanos = new AtomicLong(environment.nanoTime());
         for (Delay delay : Delay.values()) {
             var sum = new LongAdder();
             nanos.put(delay, sum);
-            metrics.watch(delay.gauge(), () -> sum.doubleValue() / TimeUnit.SECONDS.toNanos(1));
+            metrics.watch(Delay.COUNTERS, delay, () -> sum.doubleValue() / TimeUnit.SECONDS.toNanos(1));
         }
     }
 

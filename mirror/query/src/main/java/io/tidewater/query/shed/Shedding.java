@@ -60,7 +60,7 @@ public final class Shedding implements AutoCloseable {
         this.peers = peers;
         environment = context.environment();
         var leave = new SickLeave(context.self().name(), peers);
-        context.metrics().watch("shedding", () -> isOn() ? 1 : 0);
+        context.metrics().watch("shedding", "1 while this node sends its clients to others.", () -> isOn() ? 1 : 0);
         Thread.ofPlatform().name("watch-symptoms").daemon().start(() -> {
             try (var disk = new DiskProbe(context.self().dataDir())) {
                 run(leave, new SymptomWatch(mirror, disk, context.environment()));

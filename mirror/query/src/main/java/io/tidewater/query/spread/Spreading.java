@@ -90,9 +90,9 @@ public final class Spreading {
         environment = context.environment();
         crew = new Crew(context.self().name(), peers, environment::nanoTime);
         leastRows = context.get(Settings.QUERY_SPREAD_ROWS);
-        spread = context.metrics().counter("spread_queries");
-        parts = context.metrics().counter("spread_parts");
-        handedOver = context.metrics().counter("spread_handovers");
+        spread = context.metrics().counter("spread_queries", "Queries that this node spread.");
+        parts = context.metrics().counter("spread_parts", "Shares of spread queries computed here.");
+        handedOver = context.metrics().counter("spread_handovers", "Attempts to spread that were given up.");
     }
 
     private static <K> Cache<K, Boolean> recent() {

@@ -142,6 +142,6 @@ class TranslationsTest {
     }
 
     private static double translations() {
-        return server.metrics.counter("translations").count();
+        return server.metrics.gauge("translations_total").orElseThrow();
     }
 }

@@ -273,7 +273,7 @@ class CompanionTest {
         try (Connection connection = server.connect();
                 Closeable _ = discarding(connection)) {
             assertThat(rows(connection, RARE)).containsExactly("7");
-            double starts = server.metrics.counter("companion_starts").count();
+            double starts = server.metrics.gauge("companion_starts_total").orElseThrow();
             var killed = new AtomicBoolean();
             server.mirror.onScan = () -> {
                 if (!killed.getAndSet(true)) {
@@ -282,7 +282,8 @@ class CompanionTest {
             };
             List<String> answer = rows(connection, start + RARE + " AND n <> -%d".formatted(start.length()));
             assertThat(start.isEmpty() ? answer : rows(connection, "TABLE t")).containsExactly("7");
-            assertThat(server.metrics.counter("companion_starts").count()).isGreaterThan(starts);
+            assertThat(server.metrics.gauge("companion_starts_total").orElseThrow())
+                    .isGreaterThan(starts);
         }
     }
 

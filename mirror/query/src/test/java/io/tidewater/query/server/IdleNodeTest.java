@@ -99,25 +99,25 @@ class IdleNodeTest {
     void fewGroupsOfMoreRowsThanJavaHoldsAreComputedThere() throws SQLException {
         String sql =
                 "SELECT n % 2, sum(n), percentile_disc(0.5) WITHIN GROUP (ORDER BY n) FROM numbers GROUP BY 1 ORDER BY 1";
-        double before = server.metrics.counter("duckdb_runs").count();
+        double before = server.metrics.gauge("duckdb_runs_total").orElseThrow();
 
         try (Connection limited = server.connectWith("options=-c%20tidewater.java_rows=100000")) {
             assertThat(rows(limited, sql)).containsExactly("0|40000200000|200000", "1|40000000000|199999");
         }
 
-        assertThat(server.metrics.counter("duckdb_runs").count()).isEqualTo(before);
+        assertThat(server.metrics.gauge("duckdb_runs_total").orElseThrow()).isEqualTo(before);
     }
 
     @Test
     void aScanThatALimitEndsStaysInJavaHoweverManyRowsItHas() throws SQLException {
-        double before = server.metrics.counter("duckdb_runs").count();
+        double before = server.metrics.gauge("duckdb_runs_total").orElseThrow();
 
         try (Connection limited = server.connectWith("options=-c%20tidewater.java_rows=100000")) {
             assertThat(rows(limited, "SELECT count(*) FROM (SELECT FROM numbers WHERE n % 3 = 0 LIMIT 1000) some_rows"))
                     .containsExactly("1000");
             assertThat(rows(limited, "SELECT EXISTS (SELECT FROM numbers WHERE n % 7 = 0)::int"))
                     .containsExactly("1");
-            assertThat(server.metrics.counter("duckdb_runs").count()).isEqualTo(before);
+            assertThat(server.metrics.gauge("duckdb_runs_total").orElseThrow()).isEqualTo(before);
 
             assertThat(rows(limited, "SELECT EXISTS (SELECT FROM numbers WHERE n % 7 = 8)::int"))
                     .containsExactly("0");

@@ -135,11 +135,11 @@ class OwnTablesTest {
         sum(other);
         sum(other);
         rows(writer, "INSERT INTO m.t VALUES (10)");
-        double before = server.metrics.counter("translations").count();
+        double before = server.metrics.gauge("translations_total").orElseThrow();
         assertThat(sum(other)).isEqualTo("16");
         rows(writer, "DROP TABLE m.t");
         rows(other, "SELECT count(*) FROM numbers");
-        assertThat(server.metrics.counter("translations").count()).isEqualTo(before);
+        assertThat(server.metrics.gauge("translations_total").orElseThrow()).isEqualTo(before);
     }
 
     @Test
@@ -214,7 +214,7 @@ class OwnTablesTest {
     void aTemporaryTableGoesToTheCompanionOnlyWhenItMust() throws SQLException {
         rows(writer, "CREATE TEMP TABLE s AS TABLE m.t; ANALYZE s; DELETE FROM s WHERE n = 1; INSERT INTO m.t TABLE s");
         assertThat(sum(other)).isEqualTo("11");
-        assertThat(server.metrics.counter("companion_starts").count()).isZero();
+        assertThat(server.metrics.gauge("companion_starts_total").orElseThrow()).isZero();
 
         rows(writer, "BEGIN; UPDATE s SET n = n * 10");
         assertThat(rows(writer, "SELECT sum(n) FROM s")).containsExactly("50");

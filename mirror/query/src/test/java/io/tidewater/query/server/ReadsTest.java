@@ -235,7 +235,7 @@ class ReadsTest {
         assertThat(rows(live, sum)).containsExactly("46");
         assertThat(rows(live, sum)).containsExactly("46");
 
-        assertThat(server.metrics.counter("java_answers").count()).isEqualTo(1);
+        assertThat(server.metrics.gauge("java_answers_total").orElseThrow()).isEqualTo(1);
         String greatest = "SELECT max(n) FROM (SELECT DISTINCT n FROM numbers UNION ALL SELECT 1) s";
         assertThat(rows(live, greatest)).containsExactly("100000");
 
@@ -244,7 +244,7 @@ class ReadsTest {
         assertThat(rows(live, greatest)).containsExactly("100001");
         String dice = "SELECT sum(random()) FROM numbers";
         assertThat(rows(live, dice)).isNotEqualTo(rows(live, dice));
-        assertThat(server.metrics.counter("duckdb_runs").count()).isZero();
+        assertThat(server.metrics.gauge("duckdb_runs_total").orElseThrow()).isZero();
     }
 
     @Test

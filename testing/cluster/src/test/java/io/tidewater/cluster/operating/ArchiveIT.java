@@ -13,7 +13,7 @@ class ArchiveIT {
         var shell = new ProcessBuilder(
                 "bash",
                 "-c",
-                "tar xzf \"$0\"/cli/target/tidewater-*.tar.gz && ls tidewater-*/systemd && tidewater-*/tidewater demo --duration 5s",
+                "tar xzf \"$0\"/cli/target/tidewater-*.tar.gz && ls tidewater-*/systemd tidewater-*/docs/guides/alerts.yml && tidewater-*/tidewater demo --duration 5s",
                 TestCluster.ROOT.toString());
         assertThat(TestCluster.execute(shell.directory(dir.toFile()))
                         .succeeded()

@@ -10,6 +10,7 @@ import io.tidewater.base.ClusterConfig;
 import io.tidewater.base.ClusterStatus;
 import io.tidewater.base.Json;
 import io.tidewater.base.NodeSpec;
+import io.tidewater.cluster.MetricsPages;
 import io.tidewater.cluster.TestCluster;
 import io.tidewater.testkit.Eventually;
 import java.io.IOException;
@@ -165,16 +166,15 @@ class MirrorIT {
                                         HttpResponse.BodyHandlers.ofString())
                                 .statusCode())
                         .isEqualTo(200);
-                assertThat(http.send(
-                                        HttpRequest.newBuilder(page.resolve("/metrics"))
-                                                .build(),
-                                        HttpResponse.BodyHandlers.ofString())
-                                .body()
-                                .lines())
-                        .contains("tidewater_serving 1.0")
-                        .allMatch(line -> line.matches("# HELP \\w+ *|# TYPE \\w+ (gauge|counter)|\\w+ [-0-9.E]+"));
             }
         }
+        List<String> lines = MetricsPages.checked(cluster);
+        assertThat(lines).filteredOn("tidewater_serving 1.0"::equals).hasSameSizeAs(config.nodes());
+        assertThat(lines)
+                .contains(
+                        "# TYPE tidewater_query_duration_seconds histogram",
+                        "# TYPE tidewater_staleness_seconds histogram",
+                        "# TYPE tidewater_client_store_request_duration_seconds histogram");
     }
 
     @Test
@@ -212,6 +212,8 @@ class MirrorIT {
                         "SELECT count(*) AS a1 FROM \"&lt;b&gt;crates&lt;/b&gt;\" WHERE id::text = $1",
                         " s behind",
                         "Commit rate",
+                        "<th class=\"figure\">Cores used</th>",
+                        " the last ten seconds.</small>",
                         "<polyline points=\"0,")
                 .doesNotContain("hush");
     }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidewater.base.ClusterStatus;
+import io.tidewater.cluster.MetricsPages;
 import io.tidewater.cluster.TestCluster;
 import io.tidewater.testkit.Eventually;
 import io.tidewater.testkit.TestPostgres;
@@ -82,6 +83,7 @@ class SourcesIT {
                     assertSameAnswers(live, shop, billing);
                 }
                 assertRolesOpenOnlyTheirOwnSource(cluster);
+                assertThat(MetricsPages.checked(cluster)).contains("tidewater_mirrored_copied{source=\"billing\"} 1.0");
                 assertThat(cluster.run("verify").succeeded().out())
                         .contains("billing_sales.sales: 9 rows, equal", "sales.sales: 9 rows, equal");
                 assertThat(cluster.run("env").out()).contains("TIDEWATER_SOURCE_BILLING_URL");
