@@ -85,6 +85,11 @@ record GuardedSnapshot(Snapshot snapshot, Map<Integer, String> staleSources, Can
     }
 
     @Override
+    public long historyStart(TableSchema table) {
+        return snapshot.historyStart(table);
+    }
+
+    @Override
     public List<Column> addedDuringHistory(TableSchema table) {
         return snapshot.addedDuringHistory(table);
     }

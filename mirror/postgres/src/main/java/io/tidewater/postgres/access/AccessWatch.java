@@ -27,6 +27,7 @@ import java.util.Optional;
 import java.util.SequencedSet;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -198,6 +199,11 @@ public final class AccessWatch {
         catalog.outlines()
                 .forEach((kind, rows) -> rows.forEach((oid, row) -> {
                     String name = kind.entry(oid);
+                    List<Policy> inForce = kind == Kind.RELATION_OUTLINE
+                                    && requireNonNull(catalog.relations().get(oid)).rowSecurity()
+                            ? byTable.get(oid)
+                            : List.of();
+                    IntPredicate isTested = column -> inForce.stream().anyMatch(policy -> policy.tests(oid, column));
                     entries.put(
                             name,
                             unchanged(
@@ -205,7 +211,12 @@ public final class AccessWatch {
                                             row,
                                             it -> requireNonNull(it.outlines().get(kind))
                                                     .get(oid))
-                                    .orElseGet(() -> Json.text(row.after(outlineKnownAs(name), position))));
+                                    .filter(_ -> inForce.isEmpty())
+                                    .orElseGet(() -> Json.text(row.after(
+                                            outlineKnownAs(name),
+                                            position,
+                                            isTested,
+                                            () -> inForce.isEmpty() ? 0 : ruledUnseen(row, isTested, position)))));
                 }));
         if (!entries.equals(numbered.values())) {
             numbered = Attributes.of(entries);
@@ -214,6 +225,19 @@ public final class AccessWatch {
         var look = new Look(catalog, numbered, number, due.isEmpty());
         known = known.updated(Attributes.NONE.withTopic(SourceAccess.TOPIC, look.entries));
         return look;
+    }
+
+    /** A table may have been loaded from a dump, which keeps only names, or have been made and altered between two looks. */
+    private long ruledUnseen(OutlineRow row, IntPredicate isTested, long position) {
+        if (known.exists() && row.defaulted().stream().anyMatch(isTested::test)) {
+            return position;
+        }
+        return newest != null
+                ? 0
+                : known.named(Kind.RELATION_OUTLINE, row.schema(), row.name())
+                        .flatMap(oid -> known.outline(Kind.RELATION_OUTLINE, oid))
+                        .map(ObjectOutline::ruledSince)
+                        .orElse(0L);
     }
 
     /** The last look's entry, if that was made of an equal row. */

@@ -2,27 +2,38 @@ package io.tidewater.postgres.access;
 
 import io.tidewater.table.access.ObjectOutline;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.IntPredicate;
+import java.util.function.LongSupplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * What the catalog says for an {@link ObjectOutline}.
  *
  * @param columns their names, with an empty one for each that has been dropped
+ * @param defaulted the numbers of those that were added with a default, as long as PostgreSQL knows that
  */
-record OutlineRow(String schema, String name, List<String> columns, List<Long> parts, long stamp) {
+record OutlineRow(String schema, String name, List<String> columns, List<Integer> defaulted, List<Long> parts, long stamp) {
+    OutlineRow {
+        defaulted = Objects.requireNonNullElse(defaulted, List.of());
+    }
+
     /** Of a table, only its virtual columns have a definition. */
     static final String OF_RELATIONS =
             """
-            SELECT c.oid::bigint, json_build_object('schema', %s, 'name', %s, 'stamp', 0,
+            SELECT c.oid::bigint, json_build_object('schema', %s, 'name', %s, 'stamp', 0, 'defaulted', defaulted,
               'columns', CASE WHEN relkind = 'v' THEN '{}' ELSE coalesce(names, '{}') END,
               'parts', CASE WHEN relkind = 'v' THEN ARRAY(
                   SELECT hashtextextended(concat(xmin, reloptions, names) COLLATE "C", 0) FROM pg_rewrite WHERE ev_class = c.oid AND rulename = '_RETURN')
                 WHEN virtual IS NULL THEN '{}' ELSE ARRAY(
                   SELECT hashtextextended(concat(adnum, adbin) COLLATE "C", 0) FROM pg_attrdef WHERE adrelid = c.oid AND adnum = ANY (virtual) ORDER BY adnum) END)
             FROM (SELECT * FROM %s) c JOIN pg_namespace n ON n.oid = relnamespace, LATERAL (
-              SELECT array_agg(CASE WHEN attisdropped THEN '' ELSE %s END ORDER BY attnum), array_agg(attnum) FILTER (WHERE attgenerated = 'v')
-              FROM pg_attribute WHERE attrelid = c.oid AND attnum > 0) columns(names, virtual)""".formatted(shown("nspname"), shown("relname"), AccessCatalog.SOME_RELATIONS, shown("attname"));
+              SELECT array_agg(CASE WHEN attisdropped THEN '' ELSE %s END ORDER BY attnum), array_agg(attnum) FILTER (WHERE attgenerated = 'v'),
+                array_agg(attnum ORDER BY attnum) FILTER (WHERE atthasmissing)
+              FROM pg_attribute WHERE attrelid = c.oid AND attnum > 0) columns(names, virtual, defaulted)""".formatted(shown("nspname"), shown("relname"), AccessCatalog.SOME_RELATIONS, shown("attname"));
 
     /** A grant writes a function's row too, so its stamp alone cannot tell of a change. Nor does it tell of one in its result's fields. */
     static final String OF_FUNCTIONS = """
@@ -78,8 +89,17 @@ record OutlineRow(String schema, String name, List<String> columns, List<Long> p
                 .formatted(name);
     }
 
-    /** @param position one that has every commit which the look has seen */
-    ObjectOutline after(Optional<ObjectOutline> earlier, long position) {
+    /**
+     * @param position one that has every commit which the look has seen
+     * @param isTested whether a policy in force tests the column of a number
+     * @param ruledUnseen the {@link ObjectOutline#ruledSince} of a table that has no earlier outline
+     */
+    ObjectOutline after(Optional<ObjectOutline> earlier, long position, IntPredicate isTested, LongSupplier ruledUnseen) {
+        List<Integer> added = earlier.stream()
+                .flatMap(known -> Stream.concat(
+                        known.unruled().stream(),
+                        IntStream.rangeClosed(known.columns().size() + 1, columns.size()).boxed()))
+                .toList();
         return new ObjectOutline(
                 ObjectOutline.nameOf(schema, name),
                 columns.stream()
@@ -91,6 +111,15 @@ record OutlineRow(String schema, String name, List<String> columns, List<Long> p
                         position,
                         earlier.filter(known -> Set.copyOf(parts).containsAll(known.parts()))
                                 .map(ObjectOutline::since)
-                                .orElse(position)));
+                                .orElse(position)),
+                Stream.concat(added.stream(), defaulted.stream())
+                        .filter(number -> !isTested.test(number))
+                        .distinct()
+                        .sorted()
+                        .toList(),
+                added.stream().anyMatch(isTested::test)
+                        ? position
+                        : Math.min(position, earlier.map(ObjectOutline::ruledSince).orElseGet(ruledUnseen::getAsLong)),
+                0);
     }
 }

@@ -16,6 +16,7 @@ import io.tidewater.query.system.Redefinitions;
 import io.tidewater.query.system.Redefinitions.Change;
 import io.tidewater.query.system.RelationNamespace;
 import io.tidewater.query.system.SearchPath;
+import io.tidewater.query.system.UnfilledColumn;
 import io.tidewater.scan.snapshot.Snapshot;
 import io.tidewater.table.access.Grants;
 import io.tidewater.table.access.PresentTables;
@@ -47,8 +48,11 @@ final class Coexistence {
             .maximumSize(4)
             .build(SourceAccess::of);
 
+    /** @param unfilled what still depends on each read's position */
+    private record Passed(Rights rights, List<UnfilledColumn> unfilled) {}
+
     /** For each plan, the last rights that have passed. */
-    private static final Cache<QueryPlan, Rights> PASSED =
+    private static final Cache<QueryPlan, Passed> PASSED =
             Caffeine.newBuilder().executor(Runnable::run).weakKeys().build();
 
     private final Shared shared;
@@ -66,14 +70,24 @@ final class Coexistence {
     /** @param isSameUnder whether other rights give the same result */
     @SuppressWarnings("ReferenceEquality") // Equal rights are nearly always one object.
     void require(QueryPlan plan, Rights rights, Snapshot read, Predicate<Rights> isSameUnder) {
-        if (concerns(rights) && PASSED.getIfPresent(plan) != rights) {
+        if (!concerns(rights)) {
+            return;
+        }
+        Passed passed = PASSED.getIfPresent(plan);
+        if (passed == null || passed.rights != rights) {
             check(
                     changes -> changes.in(plan.translation()),
                     plan.namespace(),
                     rights,
                     read,
                     former -> !isLent(plan, rights) && isSameUnder.test(former));
-            PASSED.put(plan, rights);
+            passed = new Passed(rights, UnfilledColumn.in(plan.translation(), plan.namespace(), rights));
+            PASSED.put(plan, passed);
+        }
+        for (UnfilledColumn column : passed.unfilled) {
+            if (column.mayShowIn(read)) {
+                throw Denials.unfilled(column, !reads.isPinned());
+            }
         }
     }
 

@@ -78,6 +78,19 @@ public final class Denials {
                 .withHint("Read a later position.");
     }
 
+    /** @param mayPass whether the mirror's progress can end it */
+    public static PgException unfilled(UnfilledColumn column, boolean mayPass) {
+        String rule = "a rule of access to table \"%s\" tests an added column"
+                .formatted(column.table().schema().name());
+        PgException refusal = column.isOfHistory()
+                ? new PgException(SqlState.FEATURE_NOT_SUPPORTED, rule + ", so it cannot be applied to its history")
+                : new PgException(
+                        SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                        "%s, and holds only from its source's position %d".formatted(rule, column.until()),
+                        new RecordAwaited(mayPass ? NEXT_POSITION : Duration.ZERO));
+        return refusal.withDetail("Until the column had been filled, it could give rows to the wrong reader.");
+    }
+
     public static PgException lapsed() {
         return new PgException(
                         SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,

@@ -215,6 +215,10 @@ public final class Redefinitions {
     }
 
     private boolean isScanned(Relation table, Column column) {
+        return isScanned(scans, table, column);
+    }
+
+    static boolean isScanned(List<ScanPlan> scans, Relation table, Column column) {
         return scans.stream()
                 .filter(scan -> scan.table().equals(table))
                 .flatMap(scan -> Stream.concat(

@@ -236,6 +236,11 @@ public final class MirrorSnapshot implements Snapshot, TablesAtBatch {
     }
 
     @Override
+    public long historyStart(TableSchema table) {
+        return versions().histories().start(table);
+    }
+
+    @Override
     public List<Column> addedDuringHistory(TableSchema table) {
         return versions().histories().addedColumns(table);
     }

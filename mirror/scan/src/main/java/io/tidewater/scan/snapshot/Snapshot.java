@@ -62,6 +62,11 @@ public interface Snapshot {
         return Set.of();
     }
 
+    /** The first position that a table's history shows, or 0 without one. */
+    default long historyStart(TableSchema table) {
+        return 0;
+    }
+
     /** The columns that a table did not have yet where its history begins. */
     default List<Column> addedDuringHistory(TableSchema table) {
         return List.of();

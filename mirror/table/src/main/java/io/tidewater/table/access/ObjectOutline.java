@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import com.google.common.hash.Hashing;
 import io.tidewater.table.schema.SourceFunction;
 import java.util.List;
+import java.util.Objects;
 
 /**
  * Enough of a table, view, function or type, as one look at the source found it, to tell whether it was the same at a position.
@@ -13,6 +14,8 @@ import java.util.List;
  * @param parts stand for its definition. It may gain more and still mean the same, as an enum gains labels.
  * @param stamp that of the {@link SourceFunction} which has this definition, or 0
  * @param since a position from which on it has had this definition. It may have had it a little longer.
+ * @param unruled the numbers of the columns that were added to a table, and that no policy has tested yet
+ * @param ruledSince the last position at which policies began to test such a column, or 0. Before it, the column may have been unfilled.
  * @param source the number of the source whose name and position those are
  */
 public record ObjectOutline(
@@ -21,13 +24,15 @@ public record ObjectOutline(
         List<Long> parts,
         long stamp,
         long since,
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Integer> unruled,
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) long ruledSince,
         @JsonInclude(JsonInclude.Include.NON_DEFAULT) int source) {
-    public ObjectOutline(long name, List<Integer> columns, List<Long> parts, long stamp, long since) {
-        this(name, columns, parts, stamp, since, 0);
+    public ObjectOutline {
+        unruled = Objects.requireNonNullElse(unruled, List.of());
     }
 
     public ObjectOutline in(int furtherSource) {
-        return new ObjectOutline(name, columns, parts, stamp, since, furtherSource);
+        return new ObjectOutline(name, columns, parts, stamp, since, unruled, ruledSince, furtherSource);
     }
 
     public static long nameOf(String schema, String name) {

@@ -34,7 +34,16 @@ public record RelationAccess(
             boolean permissive,
             Grantees roles,
             Optional<SourceView.Definition> condition,
-            String version) {}
+            String version) {
+        /** Whether its condition reads this column of this table. */
+        public boolean tests(long table, int number) {
+            return condition.stream()
+                    .flatMap(printed -> printed.inputs().stream())
+                    .filter(input -> input.oid() == table)
+                    .anyMatch(input -> input.whole()
+                            || input.columns().stream().anyMatch(column -> column.used() && column.number() == number));
+        }
+    }
 
     /** What hides part of it from some roles. */
     public Optional<String> restriction() {

@@ -55,13 +55,19 @@ public record Histories(String choice, List<Commit> marks, TreePMap<Integer, Tab
     /** The columns that a table did not have yet where its history begins. */
     public List<Column> addedColumns(TableSchema table) {
         return of(table).stream()
-                .map(history -> history.schemas()
-                        .at(Math.max(
-                                horizon().position().value(),
-                                history.gaps().getFirst().end().position())))
+                .map(history -> history.schemas().at(start(table)))
                 .flatMap(first -> table.columns().stream()
                         .filter(column -> first.column(column.id()).isEmpty()))
                 .toList();
+    }
+
+    /** The first position that a table's history shows, or 0 without one. */
+    public long start(TableSchema table) {
+        return of(table)
+                .map(history -> Math.max(
+                        horizon().position().value(),
+                        history.gaps().getFirst().end().position()))
+                .orElse(0L);
     }
 
     public Stream<String> objects() {

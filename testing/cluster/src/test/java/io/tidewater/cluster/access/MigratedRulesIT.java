@@ -98,6 +98,41 @@ class MigratedRulesIT {
     }
 
     @Test
+    void aPolicyIsNotAppliedToATenantColumnThatWasStillUnfilled() throws SQLException {
+        update(admin, "CREATE TABLE public.unfilled AS SELECT generate_series(1, 3) AS id");
+        cluster.awaitPostgres();
+        update(admin, "ALTER TABLE public.unfilled ADD who text DEFAULT 'ann'");
+        cluster.awaitPostgres();
+        String query = "SELECT id FROM unfilled ORDER BY 1";
+        try (Connection live = ann.connect("live");
+                Connection applied = ann.connect("applied")) {
+            String between = rows(live, "SELECT tidewater_position()").getFirst();
+            cluster.run("pause apply").succeeded();
+            try {
+                update(admin, "UPDATE public.unfilled SET who = 'bob' WHERE id > 1");
+                update(admin, """
+                        ALTER TABLE public.unfilled ENABLE ROW LEVEL SECURITY;
+                        CREATE POLICY own ON public.unfilled USING (who = current_user);
+                        GRANT SELECT ON public.unfilled TO ann""");
+                awaitSource(live);
+                assertThat(outcome(live, query)).isEqualTo("[1]");
+                String after = rows(live, "SELECT tidewater_position()").getFirst();
+
+                update(live, "SET tidewater.as_of = " + between);
+                assertThat(outcome(live, query)).isEqualTo("55000");
+                update(live, "SET tidewater.as_of = " + after);
+                assertThat(outcome(live, query)).isEqualTo("[1]");
+                update(applied, "SET statement_timeout = '2s'");
+                assertThat(outcome(applied, query)).isIn("55000", "57014");
+            } finally {
+                cluster.run("resume apply").succeeded();
+            }
+            update(applied, "RESET statement_timeout");
+            assertThat(outcome(applied, query)).isEqualTo("[1]");
+        }
+    }
+
+    @Test
     void norDoesLiveWhileTheRightsAreAheadOfIt() throws SQLException {
         var draw = new Draw("backlog");
         try (Connection live = ann.connect("live")) {

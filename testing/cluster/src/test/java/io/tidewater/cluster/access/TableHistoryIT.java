@@ -77,6 +77,10 @@ class TableHistoryIT {
                 CREATE TABLE part PARTITION OF kept_parts FOR VALUES FROM (0) TO (9);
                 CREATE TABLE kept_owned (id int PRIMARY KEY);
                 CREATE TABLE kept_wider (id int PRIMARY KEY);
+                CREATE TABLE kept_shared (id int PRIMARY KEY);
+                CREATE TABLE kept_open (id int PRIMARY KEY);
+                CREATE TABLE kept_lent (id int PRIMARY KEY);
+                CREATE ROLE cy LOGIN;
                 CREATE ROLE bob LOGIN;
                 GRANT SELECT ON kept_owned, kept_wider TO bob""");
         cluster = TestCluster.ofPostgres(
@@ -320,6 +324,45 @@ class TableHistoryIT {
             assertThat(asOf(owner, after, "SELECT tableoid FROM kept_parts")).isEqualTo("72000");
             assertThat(asOf(owner, before, "TABLE kept_parts")).isEqualTo("[]");
             assertThat(asOf(owner, "", "TABLE part")).isEqualTo("[1]");
+        }
+    }
+
+    @Test
+    void aTenantColumnDecidesNothingBetweenItsAdditionAndItsPolicy() throws SQLException {
+        var user = new MirrorUser(cluster, "cy", "--as-source");
+        List<String> tables = List.of("kept_shared", "kept_open", "kept_lent");
+        for (String table : tables) {
+            update(source, "INSERT INTO %s VALUES (1), (2), (3)".formatted(table));
+            update(source, "ALTER TABLE %s ADD who text".formatted(table) + (table.equals("kept_open") ? "" : " DEFAULT 'cy'"));
+        }
+        cluster.awaitPostgres();
+        String between = positionAfter("UPDATE kept_shared SET who = 'ann' WHERE id = 2");
+        for (String table : tables) {
+            update(source, "UPDATE %s SET who = 'ann' WHERE id > 1".formatted(table));
+        }
+        update(source, """
+                ALTER TABLE kept_shared ENABLE ROW LEVEL SECURITY;
+                CREATE POLICY own ON kept_shared USING (who = current_user);
+                ALTER TABLE kept_open ENABLE ROW LEVEL SECURITY;
+                CREATE POLICY own ON kept_open USING (who IS NULL OR who = current_user);
+                CREATE VIEW lent AS SELECT id FROM kept_lent WHERE who = current_user;
+                GRANT SELECT ON kept_shared, kept_open, lent TO cy""");
+        cluster.awaitPostgres();
+        String after = positionAfter("INSERT INTO kept_shared VALUES (4, 'ann')");
+        cluster.awaitPostgres();
+
+        try (Connection cy = user.connect("live");
+                Connection owner = cluster.mirror("live")) {
+            cluster.run("user grant cy", "kept_shared$history", "kept_open$history", "kept_lent$history")
+                    .succeeded();
+            outliveLogs();
+            for (String relation : List.of("kept_shared", "kept_open", "lent")) {
+                String query = "SELECT id FROM %s ORDER BY 1".formatted(relation);
+                assertThat(asOf(cy, after, query)).as(relation).isEqualTo("[1]");
+                assertThat(asOf(cy, between, query)).as(relation).isEqualTo("55000");
+            }
+            assertThat(asOf(owner, between, "SELECT who FROM kept_shared ORDER BY id"))
+                    .isEqualTo("[cy, ann, cy]");
         }
     }
 
