@@ -2,6 +2,8 @@ package io.tidewater.base.peer;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
+
 /**
  * What a query node says of itself.
  *
@@ -9,6 +11,7 @@ import static com.google.common.base.Preconditions.checkArgument;
  * @param share how many of its tenants it has taken over, out of {@link #WHOLE_SHARE}
  * @param waiting how many queries wait for a place there
  */
+@JsonIgnoreProperties("duty") // Release 0.5 sends it.
 public record Standing(boolean serving, int share, int waiting) {
     public static final int WHOLE_SHARE = 1024;
     public static final Standing ABSENT = new Standing(false, 0, 0);

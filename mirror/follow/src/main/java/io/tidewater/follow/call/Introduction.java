@@ -20,7 +20,8 @@ record Introduction(PeerAddress self, Traffic traffic, Standing standing, List<P
         if (frame.type() != Frame.Type.INTRODUCTION) {
             throw frame.unexpected();
         }
-        return Json.parse(frame.body(), Introduction.class);
+        // One that cannot be read, as from a later release, only ends the connection.
+        return Json.MAPPER.readValue(frame.body(), Introduction.class);
     }
 
     void write(DataOutputStream out) throws IOException {
