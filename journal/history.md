@@ -73,6 +73,23 @@ A tenant's query misses the aim, and by more as the table grows. Indexes would h
 - Today's definitions misread old rows in three ways. A policy on a column that was added with a default gave all older versions to the default's tenant. A renamed label matched nothing.
   A partition showed what lay within its present bounds. All three are now refused. Showing null in the added column was rejected, since a policy may let nulls through. Iceberg still shows the old labels, as the feed does.
 
+## A tenant column before its backfill
+
+`ADD tenant DEFAULT 1`, a backfill, then a policy. At a position in between, tenant 1 got every row: from a history, within `tables.retention`, and from a paused `applied`.
+A column without a default leaked too, if the policy lets nulls through, and so did a view that lends rows. `TableHistoryIT` and `MigratedRulesIT` showed the leak before the fix.
+
+| option | why not |
+|---|---|
+| Refuse while any row still shows the default | The old rows often do belong to that tenant, and nulls or a placeholder that an `UPDATE` wrote would pass. |
+| Apply no policy before it was made | A stricter rule must reach earlier positions, and each edit of a policy would close 400 days. |
+| **Apply none before the first policy that tested an added column** | |
+
+Capture keeps that position in the table's outline. From then on PostgreSQL itself went by the column, so a backfill that ends after the policy shows nothing that the source did not.
+A column counts as added if capture saw the table without it, or PostgreSQL still has its initial default.
+
+It costs a history's readers all that lies before such a policy. With several sources a history does not know each source's own position, so they lose it all.
+Not covered: a column that was there from the start with placeholders, and the mirror's own views, which record no position. Their conditions meet the rows of then.
+
 ## Left
 
 A foundation of the logs deletes the histories with everything else. A lost history file fails its reads until it is put back, expires or the history is dropped, and `status` tells of it only once a merge or an erasure meets it.

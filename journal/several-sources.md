@@ -76,6 +76,11 @@ A later trial failed a further source over to a standby that lacked a commit and
 
 Not tried: a restored bucket, and the rate that one capture node can follow over several sources.
 
+## A restore of everything
+
+A feed's reader was not told of it if it went by time, or if the lost history had used over 2^36 positions. `Numbering` now has the rules of a single source, measured from the mirror's last commit:
+it records the downtime, and skips a gigabyte for each second of it. One source's restart beside the others' commits costs no more than before. `NumberingTest` covers it; it was not tried on a cluster.
+
 ## Not built
 
 Exclusions for a further source, so any exclusion refuses one. Bulletins of a further source's access: while its commits are held up, a revocation takes effect when its record lapses. Beginning again from logs that do not fit each other.

@@ -24,3 +24,5 @@ Then a subscription's commit did not count as a sign of freshness at all. A busy
 **Left.** With PostgreSQL's clock 30 s ahead of capture's, a subscription's commits were dated just after the source's last own commit, and `as_of` showed them too soon in 3 reads of 4. The time at which the WAL sender sent the commit would bound it by the right clock. Iceberg's readers [cannot be told of a downtime](iceberg-feeds-failed-after-a-restart.md). A step that 0.5.1 recorded keeps its hole for Iceberg's reader by time and position, until those entries expire.
 
 **Tests.** `CommitClockTest` (seeded), `FeedClockTest`, `FeedTest.aReplicatedCommitIsNotDatedBeforeTheSourceMadeIt` and `FeedHistoryIT.writersReadTheirWritesAcrossARestartOfEverything`. The scripted sources of `CaptureTest` and the simulation dated commits in 1970, behind their heartbeats, and now date them in 2100.
+
+**Closed later.** A subscription's commit is now dated by PostgreSQL's own clock, which `SourceClock` reads at most once a second. The sender's time was not used, since a backlog that comes through lanes has none. The test passes that clock in; no server with a wrong clock was tried.

@@ -9,3 +9,6 @@
 **Test.** `EncodingsTest`.
 
 **Left.** As with other such text, one in the log has everything copied again. One that an earlier release has stored stays until the audit next compares all of its table. That comparison at first failed for ever on such text, and now counts it as a difference.
+
+**Closed later.** The first commit after the upgrade closes each table with text until it has been compared in full (`StoredTwins`). That costs these databases an outage as long as one reading of the table. Leaving the tables open meanwhile would only have shortened the week.
+The test that was expected to fail now also removes the new mark from the stored catalog, as 0.5.1 lacks it, and checks that a sound table opens again without a copy.

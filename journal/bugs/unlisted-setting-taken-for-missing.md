@@ -7,3 +7,6 @@
 **Tests.** `AccessRecordTest.onlyASettingThatWasAskedForCountsAsMissing`, `SourceSettingsTest`.
 
 **Left.** With `pg_file_settings`, the list counts as whole. A setting on the server's command line is not in it, and is found only by its literal name. Demanding a literal name of every cluster would refuse each new policy for some seconds.
+
+**Closed later.** The server keeps its command line in `postmaster.opts`. The list now counts as whole only if capture may read that file, and it names no setting that `pg_settings` lacks. A role with `pg_file_settings` alone is treated like one without.
+`AccessRecordTest.aSettingOfTheCommandLineIsNotTakenForMissing` has three spellings of the option.

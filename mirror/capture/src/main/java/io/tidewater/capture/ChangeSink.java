@@ -34,8 +34,12 @@ public interface ChangeSink {
 
     void describeDatabase(long transaction, AttributeChange change);
 
-    /** The next commit has the time at which another database made it, which says nothing of when the source did. */
-    void noteReplicatedCommit();
+    /**
+     * The next commit has the time at which another database made it, which says nothing of when the source did.
+     *
+     * @param sourceNowMicros the present by the source's clock
+     */
+    void noteReplicatedCommit(long sourceNowMicros);
 
     /** The source has started at this time, and may have lost commits that came after the last published one. */
     void noteRestart(long startMicros);

@@ -10,7 +10,6 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
-import java.util.function.LongSupplier;
 
 /**
  * Dates each commit after all commits and heartbeats before it, and never before it was made. So a reader by time misses none,
@@ -26,7 +25,6 @@ final class CommitClock {
 
     private static final int MAX_FALLS = 64;
 
-    private final LongSupplier nowMicros;
     private final Deque<ClockFall> falls = new ArrayDeque<>();
     private long latestMicros;
     private long freshAsOfMicros;
@@ -34,11 +32,12 @@ final class CommitClock {
     /** The time of the last heartbeat or own commit of the source. */
     private long heardMicros;
 
-    private boolean nextIsReplicated;
+    /** If the next commit is a replicated one, the present by the source's clock. */
+    private OptionalLong replicatedByMicros = OptionalLong.empty();
+
     private OptionalLong restartMicros = OptionalLong.empty();
 
-    CommitClock(Watermark published, LongSupplier nowMicros) {
-        this.nowMicros = nowMicros;
+    CommitClock(Watermark published) {
         latestMicros = Math.max(published.commitTimeMicros(), published.freshAsOfMicros());
         freshAsOfMicros = published.freshAsOfMicros();
         heardMicros = freshAsOfMicros;
@@ -56,8 +55,8 @@ final class CommitClock {
         return freshAsOfMicros;
     }
 
-    void noteReplicatedCommit() {
-        nextIsReplicated = true;
+    void noteReplicatedCommit(long sourceNowMicros) {
+        replicatedByMicros = OptionalLong.of(sourceNowMicros);
     }
 
     void noteRestart(long micros) {
@@ -72,10 +71,10 @@ final class CommitClock {
     long date(Position position, long micros, Consumer<AttributeChange> describe) {
         restartMicros.ifPresent(restart -> resume(position, restart, describe));
         restartMicros = OptionalLong.empty();
-        if (nextIsReplicated) {
-            nextIsReplicated = false;
+        if (replicatedByMicros.isPresent()) {
             // The source made it at some time between its last own commit and now.
-            long now = nowMicros.getAsLong();
+            long now = replicatedByMicros.getAsLong();
+            replicatedByMicros = OptionalLong.empty();
             latestMicros = Math.max(latestMicros + 1, now);
             if (latestMicros - heardMicros > SILENCE_MICROS + TOLERANCE_MICROS) {
                 doubt(position, heardMicros, describe);

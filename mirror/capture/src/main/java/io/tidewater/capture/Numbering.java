@@ -7,6 +7,7 @@ import io.tidewater.base.Position;
 import io.tidewater.table.metalog.Commit;
 import io.tidewater.table.metalog.Watermark;
 import io.tidewater.table.schema.AttributeChange;
+import io.tidewater.table.schema.Downtime;
 import io.tidewater.table.schema.SkippedPositions;
 import io.tidewater.table.source.SourceAttributes;
 import io.tidewater.table.source.SourceMark;
@@ -48,12 +49,15 @@ final class Numbering {
         long own = whole.commit().position().value();
         long rise = own - mark.position();
         checkState(rise >= 0, "The position of %s falls from %s to %s", mark.source(), mark.position(), own);
-        long step = Math.max(1, source == 0 ? rise : Math.min(rise, LONGEST_FURTHER_STEP));
+        long step = Math.max(1, source == 0 ? rise : Math.min(rise, longestFurtherStep(whole)));
         var position = new Position(last.position().value() + step);
-        if (whole.followsRestart() && step > 1) {
+        if (whole.restartMicros().isPresent() && step > 1) {
             describe.accept(SourceAttributes.skipping(
                     new SkippedPositions.Skip(last.position().value(), position.value() - 1)));
         }
+        whole.restartMicros().stream()
+                .filter(restart -> restart > last.timeMicros() + 2)
+                .forEach(restart -> describe.accept(new Downtime(position, last.timeMicros(), restart).added()));
         if (step == rise && !stretches.isEmpty() && stretches.getLast().source() == source) {
             stretches.removeLast();
         }
@@ -62,6 +66,16 @@ final class Numbering {
         last = new Commit(
                 position, Math.max(last.timeMicros() + 1, whole.commit().timeMicros()));
         return last;
+    }
+
+    /** If the whole mirror has gone back, its lost history may have used positions for as long as it has had no commit. */
+    private long longestFurtherStep(WholeCommit whole) {
+        long silence = whole.restartMicros().isPresent() ? whole.commit().timeMicros() - last.timeMicros() : 0;
+        long room = (SkippedPositions.WIDE - last.position().value()) / 2;
+        return Math.max(
+                LONGEST_FURTHER_STEP,
+                Math.min(silence, room / SkippedPositions.MOST_PER_MICROSECOND)
+                        * SkippedPositions.MOST_PER_MICROSECOND);
     }
 
     /** All that one of several sources acknowledged before this time has its place. */

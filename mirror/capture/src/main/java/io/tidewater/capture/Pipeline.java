@@ -62,7 +62,7 @@ final class Pipeline {
     }
 
     private Lone lone(ChangeSource source, Watermark published) {
-        var clock = new CommitClock(published, () -> micros(environment));
+        var clock = new CommitClock(published);
         var outlet = new Transactions.Outlet() {
             @Override
             public boolean take(WholeCommit commit) {

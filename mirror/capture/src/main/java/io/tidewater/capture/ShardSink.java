@@ -202,8 +202,8 @@ final class ShardSink implements ChangeSink {
     }
 
     @Override
-    public void noteReplicatedCommit() {
-        sink.noteReplicatedCommit();
+    public void noteReplicatedCommit(long sourceNowMicros) {
+        sink.noteReplicatedCommit(sourceNowMicros);
     }
 
     @Override

@@ -106,8 +106,7 @@ final class SourceReader implements Transactions.Outlet {
         trouble.started();
         SourceMark mark = mark();
         var position = new Position(mark.position());
-        var clock =
-                new CommitClock(new Watermark(position, 0, mark.freshAsOfMicros()), () -> Pipeline.micros(environment));
+        var clock = new CommitClock(new Watermark(position, 0, mark.freshAsOfMicros()));
         Uploader chunks = stages.uploader.sibling();
         var sink = new Transactions(
                 scope, position, clock, share(stages.options.batchBytes()), chunks, stages.publisher, this);

@@ -20,6 +20,7 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -55,7 +56,7 @@ final class Transactions implements ChangeSink {
     private @Nullable OpenTransaction latest;
     private @Nullable ByteOutput spare;
     private Position position;
-    private boolean hasRestarted;
+    private OptionalLong restartMicros = OptionalLong.empty();
 
     /** @param position the source's own, after which it resumes */
     Transactions(
@@ -134,14 +135,14 @@ final class Transactions implements ChangeSink {
     }
 
     @Override
-    public void noteReplicatedCommit() {
-        clock.noteReplicatedCommit();
+    public void noteReplicatedCommit(long sourceNowMicros) {
+        clock.noteReplicatedCommit(sourceNowMicros);
     }
 
     @Override
     public void noteRestart(long startMicros) {
         clock.noteRestart(startMicros);
-        hasRestarted = true;
+        restartMicros = OptionalLong.of(startMicros);
     }
 
     @Override
@@ -157,10 +158,11 @@ final class Transactions implements ChangeSink {
         if (changes.hasChunks()) {
             changes.spill(uploader);
         }
-        if (outlet.take(new WholeCommit(changes, commit, notes, hasRestarted, clock.freshAsOfMicros(), cursor.get()))) {
+        if (outlet.take(
+                new WholeCommit(changes, commit, notes, restartMicros, clock.freshAsOfMicros(), cursor.get()))) {
             spare = changes.recycle();
         }
-        hasRestarted = false;
+        restartMicros = OptionalLong.empty();
     }
 
     /** Ends a transaction of capture's own, which the source does not have. Returns once it is in the metalog. */
@@ -169,8 +171,8 @@ final class Transactions implements ChangeSink {
         if (changes.hasChunks()) {
             changes.spill(uploader);
         }
-        var _ = outlet.take(
-                new WholeCommit(changes, new Commit(position, 0), List.of(), false, clock.freshAsOfMicros(), last));
+        var _ = outlet.take(new WholeCommit(
+                changes, new Commit(position, 0), List.of(), OptionalLong.empty(), clock.freshAsOfMicros(), last));
         outlet.drain();
     }
 

@@ -4,18 +4,19 @@ import io.tidewater.table.metalog.Commit;
 import io.tidewater.table.schema.AttributeChange;
 import io.tidewater.table.schema.SourceCursor;
 import java.util.List;
+import java.util.OptionalLong;
 
 /**
  * A transaction that has committed.
  *
  * @param commit with its source's own position
  * @param clockNotes what its source's {@link CommitClock} has it record
- * @param followsRestart whether its source may have lost commits just before it
+ * @param restartMicros when its source started, if that may have lost commits just before it
  */
 record WholeCommit(
         OpenTransaction changes,
         Commit commit,
         List<AttributeChange> clockNotes,
-        boolean followsRestart,
+        OptionalLong restartMicros,
         long freshAsOfMicros,
         SourceCursor cursor) {}

@@ -8,7 +8,6 @@ import io.tidewater.table.schema.AttributeChange;
 import io.tidewater.table.schema.Attributes;
 import io.tidewater.table.schema.ClockFall;
 import io.tidewater.table.schema.Downtime;
-import io.tidewater.testkit.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -30,7 +29,7 @@ class CommitClockTest {
     private long now = START;
     private long position;
     private Attributes database = Attributes.NONE;
-    private final CommitClock clock = new CommitClock(new Watermark(Position.ZERO, START, START), () -> now);
+    private final CommitClock clock = new CommitClock(new Watermark(Position.ZERO, START, START));
 
     static LongStream seeds() {
         return LongStream.range(0, 50);
@@ -55,7 +54,7 @@ class CommitClockTest {
             // Where the source's clock goes back just before one of these, nothing tells of that.
             boolean isReplicated = random.nextInt(5) == 0 && made >= known;
             if (isReplicated) {
-                clock.noteReplicatedCommit();
+                clock.noteReplicatedCommit(now);
             }
             long published = date(isReplicated ? random.nextLong(2 * START) : made);
             assertThat(published).isGreaterThan(passed).isGreaterThanOrEqualTo(made);
@@ -76,7 +75,7 @@ class CommitClockTest {
     @Test
     void aReplicatedCommitThatCaptureReadsAtOnceLeavesNoRecord() {
         now += SECOND;
-        clock.noteReplicatedCommit();
+        clock.noteReplicatedCommit(now);
 
         assertThat(date(0)).isEqualTo(now);
         assertThat(database).isEqualTo(Attributes.NONE);
@@ -91,12 +90,11 @@ class CommitClockTest {
     }
 
     @Test
-    @KnownBug(value = "A replicated commit is dated by capture's clock", failsWith = "the commit's time")
     void aReplicatedCommitIsNotDatedEarlyIfTheSourcesClockIsAhead() {
         long ahead = 30 * SECOND;
         var _ = date(now + ahead);
         now += SECOND;
-        clock.noteReplicatedCommit();
+        clock.noteReplicatedCommit(now + ahead);
 
         assertThat(date(0)).as("the commit's time").isGreaterThanOrEqualTo(now + ahead);
     }
@@ -104,7 +102,7 @@ class CommitClockTest {
     @Test
     void anOriginsClockDoesNotNarrowTheTimesInDoubt() {
         now += 60 * SECOND;
-        clock.noteReplicatedCommit();
+        clock.noteReplicatedCommit(now);
 
         assertThat(date(now)).isEqualTo(now);
         assertThat(ClockFall.all(database)).containsExactly(ClockFall.datedLater(new Position(1), START, now));
@@ -115,7 +113,7 @@ class CommitClockTest {
     void aNewLeaderDatesCommitsAfterTheLastCommitAndTheLastHeartbeat(long commit, long heartbeat) {
         var published = new Watermark(Position.ZERO, START + commit * SECOND, START + heartbeat * SECOND);
 
-        assertThat(new CommitClock(published, () -> now).date(new Position(1), START, this::describe))
+        assertThat(new CommitClock(published).date(new Position(1), START, this::describe))
                 .isEqualTo(START + 60 * SECOND + 1);
     }
 
@@ -131,7 +129,7 @@ class CommitClockTest {
     }
 
     private long freshnessOfReplicated(long originMicros) {
-        clock.noteReplicatedCommit();
+        clock.noteReplicatedCommit(now);
         var _ = date(originMicros);
         return clock.freshAsOfMicros();
     }

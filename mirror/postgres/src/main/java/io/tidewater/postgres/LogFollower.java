@@ -14,7 +14,9 @@ import io.tidewater.postgres.access.AccessRecorder;
 import io.tidewater.postgres.audit.PresentRows;
 import io.tidewater.postgres.audit.SourceAuditor;
 import io.tidewater.postgres.connection.DatabaseException;
+import io.tidewater.postgres.connection.SourceClock;
 import io.tidewater.postgres.connection.SourceDatabase;
+import io.tidewater.postgres.connection.Twins;
 import io.tidewater.postgres.copy.Copier;
 import io.tidewater.postgres.copy.CopyProgress;
 import io.tidewater.postgres.decode.ChangeDecoder;
@@ -43,6 +45,7 @@ import io.tidewater.postgres.schema.LateExclusions;
 import io.tidewater.postgres.schema.MirrorCatalog;
 import io.tidewater.postgres.schema.MirroredTable;
 import io.tidewater.postgres.schema.Notice;
+import io.tidewater.postgres.schema.StoredTwins;
 import io.tidewater.postgres.slot.Message;
 import io.tidewater.postgres.slot.SlotReader;
 import io.tidewater.scan.snapshot.ExactReader;
@@ -118,6 +121,7 @@ final class LogFollower implements AutoCloseable {
     private final RecentReader recentReader;
     private final SourceAuditor auditor;
     private final AccessRecorder access;
+    private final SourceClock sourceClock;
 
     private final Message message = new Message();
     private volatile Stage stage;
@@ -133,6 +137,7 @@ final class LogFollower implements AutoCloseable {
     private String catalogKey;
     private long savedRevision;
     private boolean complete;
+    private boolean mayHaveTwins;
 
     /** Does the next piece of a streamed transaction's commit, and says whether it was the last. The stream waits for it. */
     private @Nullable BooleanSupplier finishing;
@@ -147,6 +152,7 @@ final class LogFollower implements AutoCloseable {
         this.environment = context.environment();
         this.receivedNanos = environment.nanoTime();
         Optional<Bookmark> continued = start.continued();
+        this.sourceClock = new SourceClock(environment);
         this.start = start;
         this.hints = hints;
         this.catalogs = catalogs;
@@ -256,6 +262,7 @@ final class LogFollower implements AutoCloseable {
         housekeeper.background("postgres-access", () -> courier.run(() -> publishedPosition));
         standbys.connect();
         receipts.connect();
+        mayHaveTwins = Twins.canOccur(receipts.link());
         if (stage == Stage.REBUILDING) {
             catalog.dropAll(start.sameHistory(), start.sameDatabase());
             catalog.learn(new Notice.Learned(LostLog.TOPIC, start.markOfLostLog()));
@@ -412,6 +419,9 @@ final class LogFollower implements AutoCloseable {
         if (!hints.followsChoice) {
             hints.followsChoice = housekeeper.isChoiceInForce(catalog.database());
         }
+        if (mayHaveTwins) {
+            StoredTwins.doubtOnce(catalog, start.continued().isPresent());
+        }
         long position = end + start.positionShift();
         if (savedRevision != catalog.revision()) {
             auditor.catalogChangedIn(transaction);
@@ -440,7 +450,7 @@ final class LogFollower implements AutoCloseable {
                 0,
                 Optional.empty());
         if (changes.isReplicated()) {
-            mirrorWriter.noteReplicatedCommit();
+            mirrorWriter.noteReplicatedCommit(sourceClock.nowMicros(receipts.link()));
         }
         mirrorWriter.commit(position, timeMicros, () -> bookmark.toCursor(start.identity()));
         commits.increment();

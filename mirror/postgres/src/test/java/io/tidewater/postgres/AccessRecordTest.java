@@ -21,7 +21,6 @@ import io.tidewater.table.schema.SourceView;
 import io.tidewater.table.schema.TableSchema;
 import io.tidewater.testkit.Eventually;
 import io.tidewater.testkit.FaultyStore;
-import io.tidewater.testkit.KnownBug;
 import io.tidewater.testkit.Slow;
 import io.tidewater.testkit.TestPostgres;
 import java.io.IOException;
@@ -34,6 +33,8 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What capture records of the source's roles, privileges and policies, and when. */
 @Slow
@@ -237,12 +238,12 @@ class AccessRecordTest extends OnEachVersion {
         assertThat(AskedSettings.isKnown(database, "app.computed")).isFalse();
     }
 
-    @Test
-    @KnownBug(value = "No view lists an application's setting of the command line", failsWith = "it counts as missing")
-    void aSettingOfTheCommandLineIsNotTakenForMissing(@TempDir Path folder) throws Exception {
+    @ParameterizedTest
+    @ValueSource(strings = {"-c app.computed=on", "--app.computed=on", "-capp.computed=on"})
+    void aSettingOfTheCommandLineIsNotTakenForMissing(String option, @TempDir Path folder) throws Exception {
         try (TestPostgres server = TestPostgres.start(version)) {
             server.stop();
-            server.startWith("-c app.computed=on");
+            server.startWith(option);
             try (var own = new MirrorRig(server, folder)) {
                 own.sql("CREATE VIEW v AS SELECT current_setting('app' || '.' || 'computed', true)");
                 own.start();
@@ -257,6 +258,13 @@ class AccessRecordTest extends OnEachVersion {
                         .isFalse();
             }
         }
+    }
+
+    @Test
+    void withoutSuchAnOptionASuperuserKnowsEverySetting() {
+        rig.start();
+
+        assertThat(AskedSettings.areAllKnown(rig.settled().database())).isTrue();
     }
 
     private void assertSettingIsKnown(String reader) {

@@ -3,12 +3,9 @@ package io.tidewater.postgres;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.collect.Sets;
 import io.tidewater.base.Environment;
-import io.tidewater.base.Json;
 import io.tidewater.capture.ResumeRequest;
-import io.tidewater.objects.CreateResult;
 import io.tidewater.postgres.audit.SourceAuditor;
 import io.tidewater.postgres.connection.SourceConnection;
 import io.tidewater.postgres.connection.SourceDatabase;
@@ -23,7 +20,6 @@ import io.tidewater.scan.snapshot.Snapshot;
 import io.tidewater.table.schema.Attributes;
 import io.tidewater.testkit.Eventually;
 import io.tidewater.testkit.Slow;
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -33,7 +29,6 @@ import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -155,17 +150,12 @@ class AuditTest extends OnEachVersion {
     @ValueSource(strings = {"0.3.0", "0.5.0"})
     void afterAnUpgradeEveryRowIsComparedOnce(String release) throws IOException {
         int sound = hideOneDeleteInTwoOfThreeLargeTables();
-        ObjectNode old = Json.MAPPER.valueToTree(storedCatalog());
-        old.withObjectProperty("database").remove("audit.period_start");
-        if (release.equals("0.3.0")) {
-            old.retain("next_id", "tables", "database", "pending");
-        }
-        var bytes = new ByteArrayOutputStream();
-        try (var out = new GZIPOutputStream(bytes)) {
-            out.write(Json.bytes(old));
-        }
-        rig.store.delete(catalogKey());
-        assertThat(rig.store.create(catalogKey(), bytes.toByteArray())).isInstanceOf(CreateResult.Created.class);
+        rig.editStoredCatalog(old -> {
+            old.withObjectProperty("database").remove("audit.period_start");
+            if (release.equals("0.3.0")) {
+                old.retain("next_id", "tables", "database", "pending");
+            }
+        });
         rig.startCapture();
 
         awaitRepairs(2);

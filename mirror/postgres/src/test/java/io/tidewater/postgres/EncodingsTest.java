@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.scan.snapshot.Snapshot;
 import io.tidewater.table.schema.TableSchema;
-import io.tidewater.testkit.KnownBug;
 import io.tidewater.testkit.Slow;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -109,12 +108,12 @@ class EncodingsTest extends OnEachVersion {
     }
 
     @Test
-    @KnownBug(
-            value = "Only the next full comparison finds a second code that 0.5.1 has stored",
-            failsWith = "is served")
     void aSecondCodeThatIsStoredAsItsFirstIsNeverServed(@TempDir Path folder) throws Exception {
         try (var japanese = new MirrorRig(postgres, folder, "ENCODING EUC_JP TEMPLATE template0")) {
+            japanese.sql("CREATE TABLE sound AS SELECT '№'::text AS s");
             storeSecondCodeAsFirst(japanese);
+            int sound = MirrorRig.table(japanese.published(), "sound").id();
+            japanese.editStoredCatalog(old -> old.withObjectProperty("database").remove("twins.refused"));
 
             japanese.startCapture();
 
@@ -123,6 +122,11 @@ class EncodingsTest extends OnEachVersion {
             assertThat(MirrorRig.isReadable(mirror, MirrorRig.table(mirror, "t")))
                     .as("the table is served")
                     .isFalse();
+            japanese.awaitProblem("public.t holds text that cannot be converted to UTF-8 and back");
+            japanese.sql("UPDATE t SET s = convert_from(convert_to(s, 'UTF8'), 'UTF8')");
+            assertThat(MirrorRig.table(japanese.assertMirrored(), "sound").id())
+                    .as("compared, and not copied")
+                    .isEqualTo(sound);
         }
     }
 

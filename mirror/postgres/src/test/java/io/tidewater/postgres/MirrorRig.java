@@ -2,8 +2,10 @@ package io.tidewater.postgres;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tidewater.base.ClusterConfig;
 import io.tidewater.base.Environment;
+import io.tidewater.base.Json;
 import io.tidewater.base.Node;
 import io.tidewater.base.NodeContext;
 import io.tidewater.base.NodeReport;
@@ -11,6 +13,7 @@ import io.tidewater.base.NodeSpec;
 import io.tidewater.base.Position;
 import io.tidewater.base.Role;
 import io.tidewater.base.Secret;
+import io.tidewater.objects.CreateResult;
 import io.tidewater.objects.ObjectInfo;
 import io.tidewater.pgsql.codec.Codecs;
 import io.tidewater.pgsql.lexer.Quoting;
@@ -24,6 +27,7 @@ import io.tidewater.postgres.connection.SourceDatabase;
 import io.tidewater.postgres.copy.CopyProgress;
 import io.tidewater.postgres.copy.SourceDigests;
 import io.tidewater.postgres.history.Bookmark;
+import io.tidewater.postgres.history.CatalogStore;
 import io.tidewater.postgres.history.Primaries;
 import io.tidewater.postgres.install.Installation;
 import io.tidewater.scan.Cancellation;
@@ -49,6 +53,7 @@ import io.tidewater.testkit.MemoryStore;
 import io.tidewater.testkit.ResultRows;
 import io.tidewater.testkit.TestNodes;
 import io.tidewater.testkit.TestPostgres;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -63,8 +68,10 @@ import java.util.Map;
 import java.util.StringJoiner;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import java.util.zip.GZIPOutputStream;
 
 /** A fresh database, mirrored by a real capture node into a store in memory. */
 final class MirrorRig implements AutoCloseable {
@@ -192,6 +199,21 @@ final class MirrorRig implements AutoCloseable {
             node = null;
             TestNodes.wipe(captureDisk());
         }
+    }
+
+    /** While capture is stopped, makes its stored catalog that of an earlier release. */
+    void editStoredCatalog(Consumer<ObjectNode> edit) throws IOException {
+        String key = Bookmark.of(Bookmark.newestCursor(config(), store).orElseThrow())
+                .catalog();
+        ObjectNode catalog = Json.MAPPER.valueToTree(
+                new CatalogStore(Environment.SYSTEM, store).load(key).orElseThrow());
+        edit.accept(catalog);
+        var bytes = new ByteArrayOutputStream();
+        try (var out = new GZIPOutputStream(bytes)) {
+            out.write(Json.bytes(catalog));
+        }
+        store.delete(key);
+        assertThat(store.create(key, bytes.toByteArray())).isInstanceOf(CreateResult.Created.class);
     }
 
     Path captureDisk() {

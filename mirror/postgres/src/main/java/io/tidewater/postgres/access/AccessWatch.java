@@ -200,7 +200,8 @@ public final class AccessWatch {
                 .forEach((kind, rows) -> rows.forEach((oid, row) -> {
                     String name = kind.entry(oid);
                     List<Policy> inForce = kind == Kind.RELATION_OUTLINE
-                                    && requireNonNull(catalog.relations().get(oid)).rowSecurity()
+                                    && requireNonNull(catalog.relations().get(oid))
+                                            .rowSecurity()
                             ? byTable.get(oid)
                             : List.of();
                     IntPredicate isTested = column -> inForce.stream().anyMatch(policy -> policy.tests(oid, column));

@@ -16,7 +16,8 @@ import java.util.stream.Stream;
  * @param columns their names, with an empty one for each that has been dropped
  * @param defaulted the numbers of those that were added with a default, as long as PostgreSQL knows that
  */
-record OutlineRow(String schema, String name, List<String> columns, List<Integer> defaulted, List<Long> parts, long stamp) {
+record OutlineRow(
+        String schema, String name, List<String> columns, List<Integer> defaulted, List<Long> parts, long stamp) {
     OutlineRow {
         defaulted = Objects.requireNonNullElse(defaulted, List.of());
     }
@@ -94,11 +95,13 @@ record OutlineRow(String schema, String name, List<String> columns, List<Integer
      * @param isTested whether a policy in force tests the column of a number
      * @param ruledUnseen the {@link ObjectOutline#ruledSince} of a table that has no earlier outline
      */
-    ObjectOutline after(Optional<ObjectOutline> earlier, long position, IntPredicate isTested, LongSupplier ruledUnseen) {
+    ObjectOutline after(
+            Optional<ObjectOutline> earlier, long position, IntPredicate isTested, LongSupplier ruledUnseen) {
         List<Integer> added = earlier.stream()
                 .flatMap(known -> Stream.concat(
                         known.unruled().stream(),
-                        IntStream.rangeClosed(known.columns().size() + 1, columns.size()).boxed()))
+                        IntStream.rangeClosed(known.columns().size() + 1, columns.size())
+                                .boxed()))
                 .toList();
         return new ObjectOutline(
                 ObjectOutline.nameOf(schema, name),
@@ -119,7 +122,8 @@ record OutlineRow(String schema, String name, List<String> columns, List<Integer
                         .toList(),
                 added.stream().anyMatch(isTested::test)
                         ? position
-                        : Math.min(position, earlier.map(ObjectOutline::ruledSince).orElseGet(ruledUnseen::getAsLong)),
+                        : Math.min(
+                                position, earlier.map(ObjectOutline::ruledSince).orElseGet(ruledUnseen::getAsLong)),
                 0);
     }
 }

@@ -72,6 +72,15 @@ final class DefaultSettings implements Fact {
               AND lower(name COLLATE "C") NOT IN (SELECT lower(name COLLATE "C") FROM pg_settings)
             ORDER BY seqno DESC""".formatted(IF_SHORT);
 
+    private static final String MAY_READ_COMMAND_LINE =
+            "SELECT has_function_privilege('pg_read_binary_file(text, bigint, bigint, boolean)', 'EXECUTE')";
+
+    /** Whether the command line may set one of the application's settings. The server keeps it in a file, with each word in quotes. */
+    private static final String HAS_CUSTOM_OPTION = """
+            SELECT line IS NULL OR EXISTS (SELECT FROM regexp_matches(line, '"(?:--|-c)?([^"=]*[.][^"=]*)=', 'g') hit
+              WHERE lower(replace(hit[1], '-', '_') COLLATE "C") NOT IN (SELECT lower(name COLLATE "C") FROM pg_settings))
+            FROM encode(pg_read_binary_file('postmaster.opts', 0, 1 << 22, true), 'escape') line""";
+
     private record Assignment(String role, String name, String value) {}
 
     /** All that the defaults change with. */
@@ -79,6 +88,7 @@ final class DefaultSettings implements Fact {
             String owner,
             String loaded,
             boolean readsFiles,
+            boolean readsCommandLine,
             List<Assignment> overrides,
             Attributes equipment,
             Set<String> named) {
@@ -113,15 +123,24 @@ final class DefaultSettings implements Fact {
                 link.query(OVERRIDES, row -> new Assignment(row.getString(1), row.getString(2), row.getString(3)));
         Attributes equipment = (link.test(Equipment.READS_FILES) ? equipmentWithFiles : equipmentAlone).read(link);
         Set<String> names = named.names(link);
+        boolean readsCommandLine = link.test(MAY_READ_COMMAND_LINE);
         Version now = link.one(
                 """
                 SELECT session_user, pg_conf_load_time()::text, has_table_privilege('pg_file_settings', 'SELECT')
                   AND has_function_privilege('pg_show_all_file_settings()', 'EXECUTE')""",
-                row -> new Version(row.getString(1), row.getString(2), row.getBoolean(3), overrides, equipment, names));
+                row -> new Version(
+                        row.getString(1),
+                        row.getString(2),
+                        row.getBoolean(3),
+                        readsCommandLine,
+                        overrides,
+                        equipment,
+                        names));
         if (now.equals(version)) {
             return defaults;
         }
         Map<String, String> server = guess(link, now);
+        boolean areAllListed = now.readsFiles() && readsCommandLine && !link.test(HAS_CUSTOM_OPTION);
         Set<String> asked = Set.of();
         try {
             BareConnection.query(url, link, OF_SERVER).stream()
@@ -149,7 +168,7 @@ final class DefaultSettings implements Fact {
                 .toTopic()
                 .withTopic(SourceServer.TOPIC, server(link))
                 .withTopic(Equipment.TOPIC, equipment)
-                .withTopic(AskedSettings.TOPIC, now.readsFiles() ? Attributes.NONE : AskedSettings.toTopic(asked));
+                .withTopic(AskedSettings.TOPIC, areAllListed ? Attributes.NONE : AskedSettings.toTopic(asked));
         return defaults;
     }
 

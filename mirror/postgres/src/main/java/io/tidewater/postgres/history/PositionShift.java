@@ -2,6 +2,7 @@ package io.tidewater.postgres.history;
 
 import io.tidewater.base.HighestPosition;
 import io.tidewater.base.UserError;
+import io.tidewater.postgres.connection.SourceClock;
 import io.tidewater.postgres.connection.SourceConnection;
 import io.tidewater.table.schema.SkippedPositions;
 import java.time.Duration;
@@ -16,14 +17,8 @@ public final class PositionShift {
     /** Far more log than the {@link HighestPosition} can have missed in a crash, or while its node stood by. */
     private static final long MARGIN = 1L << 36;
 
-    /** A gigabyte a second, which is more log than capture can read. */
-    private static final long LOG_PER_MICROSECOND = 1000;
-
     /** So that no wrong clock uses up the positions. */
     private static final long MAX_MICROSECONDS = TimeUnit.MICROSECONDS.convert(Duration.ofDays(3650));
-
-    /** Below this, 256 TB of log still have positions that a double holds. */
-    private static final long WIDE = (1L << 53) - (1L << 48);
 
     private PositionShift() {}
 
@@ -63,7 +58,9 @@ public final class PositionShift {
     public static void requireAllowed(long shift, SourceConnection link, Optional<Bookmark> published) {
         long earlier = Math.max(
                 inDatabase(link), published.map(Bookmark::positionShift).orElse(0L));
-        if (shift < WIDE || earlier >= WIDE || link.test("SELECT @mirror@.wide_positions() = '\"allowed\"'")) {
+        if (shift < SkippedPositions.WIDE
+                || earlier >= SkippedPositions.WIDE
+                || link.test("SELECT @mirror@.wide_positions() = '\"allowed\"'")) {
             return;
         }
         link.update("SELECT @mirror@.keep('wide_positions', '\"refused\"')");
@@ -92,8 +89,8 @@ public final class PositionShift {
 
     /** @param micros zero if there is no such time */
     private static long mostLogSince(long micros, SourceConnection link) {
-        long now = link.number("SELECT (extract(epoch FROM clock_timestamp()) * 1e6)::bigint");
-        return micros == 0 ? 0 : LOG_PER_MICROSECOND * Math.clamp(now - micros, 0, MAX_MICROSECONDS);
+        long now = SourceClock.read(link);
+        return micros == 0 ? 0 : SkippedPositions.MOST_PER_MICROSECOND * Math.clamp(now - micros, 0, MAX_MICROSECONDS);
     }
 
     /** Whether a later history than this commit's has been read from the database. */

@@ -216,8 +216,8 @@ public final class MirrorWriter {
     }
 
     /** See {@link ChangeSink#noteReplicatedCommit}. */
-    public void noteReplicatedCommit() {
-        sink.noteReplicatedCommit();
+    public void noteReplicatedCommit(long sourceNowMicros) {
+        sink.noteReplicatedCommit(sourceNowMicros);
     }
 
     /** See {@link ChangeSink#noteRestart}. */

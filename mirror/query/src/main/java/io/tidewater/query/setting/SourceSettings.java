@@ -43,7 +43,7 @@ public record SourceSettings(SessionSettings session, Rights rights, SearchPath 
             throw PgException.unsupported(
                             "reading the source's %s, which capture cannot tell is missing,".formatted(key))
                     .withHint(
-                            "SET it. A name that is new to the source's definitions is known within seconds, and any name once capture's role may read pg_file_settings.");
+                            "SET it. A name that is new to the source's definitions is known within seconds, and any name if capture can list the server's settings.");
         }
         String value = ofDatabase != null ? ofDatabase : session.known(name, missingOk);
         if (value == null

@@ -9,7 +9,7 @@ import java.util.Map;
 import java.util.stream.Collectors;
 
 /**
- * If capture cannot list the application's settings in the server's files, it asks the server for single names. Only of those is it
+ * If capture cannot list the application's settings in the server's files and command line, it asks the server for single names. Only of those is it
  * known that they are missing. The names come from definitions, which may hold excluded values, so only digests are stored.
  */
 public final class AskedSettings {

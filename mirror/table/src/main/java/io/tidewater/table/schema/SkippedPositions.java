@@ -20,6 +20,12 @@ public record SkippedPositions(long shift, List<Skip> skips) {
     /** A shift starts from here, so that no shifted position can be taken for a place in the log. */
     public static final long LEAST_SHIFT = 1L << 51;
 
+    /** A gigabyte a second, which is more log than capture can read. */
+    public static final long MOST_PER_MICROSECOND = 1000;
+
+    /** Below this, 256 TB of log still have positions that a double holds. */
+    public static final long WIDE = (1L << 53) - (1L << 48);
+
     private static final int MAX_SKIPS = 64;
     private static final String SINGLE_SKIPS = TOPIC + ".skip";
 

@@ -333,7 +333,10 @@ class TableHistoryIT {
         List<String> tables = List.of("kept_shared", "kept_open", "kept_lent");
         for (String table : tables) {
             update(source, "INSERT INTO %s VALUES (1), (2), (3)".formatted(table));
-            update(source, "ALTER TABLE %s ADD who text".formatted(table) + (table.equals("kept_open") ? "" : " DEFAULT 'cy'"));
+            update(
+                    source,
+                    "ALTER TABLE %s ADD who text".formatted(table)
+                            + (table.equals("kept_open") ? "" : " DEFAULT 'cy'"));
         }
         cluster.awaitPostgres();
         String between = positionAfter("UPDATE kept_shared SET who = 'ann' WHERE id = 2");
