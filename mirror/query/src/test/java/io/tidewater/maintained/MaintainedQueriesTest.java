@@ -106,6 +106,11 @@ class MaintainedQueriesTest {
         assertThat(outcome(live, "EXPLAIN " + BY_ACCOUNT, List.of(3)))
                 .contains("Route: maintained")
                 .anyMatch(line -> line.startsWith("Maintained: yes, as shape"));
+        assertThat(outcome(live, "EXPLAIN ANALYZE " + BY_ACCOUNT, List.of(3)))
+                .contains(
+                        "Route: maintained",
+                        "Result rows: " + outcome(live, BY_ACCOUNT, List.of(3)).size())
+                .noneMatch(line -> line.contains("returned="));
         assertThat(outcome(
                         live, "SELECT state, hits > 0, bytes > 0, query ~ 'orders' FROM tidewater.shapes", List.of()))
                 .containsExactly("maintained|t|t|t");

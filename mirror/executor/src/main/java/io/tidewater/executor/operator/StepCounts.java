@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Set;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** What the steps of a query have done in all its runs, on any threads. A query has them only if it is compiled for that. */
@@ -41,6 +42,10 @@ public final class StepCounts {
             return result;
         }
 
+        Stream<Step> highestRun() {
+            return loops.sum() > 0 ? Stream.of(this) : inputs.stream().flatMap(Step::highestRun);
+        }
+
         void describe(String indent, List<String> lines) {
             lines.add(
                     loops.sum() == 0
@@ -70,10 +75,10 @@ public final class StepCounts {
         return counted;
     }
 
-    /** Each step above those that it reads. None unless a run has come to its end. */
+    /** Each step above those that it reads. A node that has computed only a share begins with those that it ran. */
     public List<String> lines() {
         List<String> lines = new ArrayList<>();
-        tops.stream().filter(top -> top.loops.sum() > 0).forEach(top -> top.describe("  ", lines));
+        tops.stream().flatMap(Step::highestRun).forEach(top -> top.describe("  ", lines));
         return lines;
     }
 }

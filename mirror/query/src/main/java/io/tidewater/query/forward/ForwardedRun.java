@@ -21,6 +21,7 @@ import java.util.Optional;
  * @param account whose share of the owner's places it takes
  * @param nanosLeft until its time-out
  * @param isWatched whether the reply is to say what it waited for
+ * @param isAnalyzed whether the reply is to have the lines of EXPLAIN ANALYZE, in place of rows or beside a state
  * @param settings the session's values of those that choose routes
  */
 record ForwardedRun(
@@ -33,6 +34,7 @@ record ForwardedRun(
         Traffic traffic,
         long nanosLeft,
         boolean isWatched,
+        boolean isAnalyzed,
         Map<String, String> settings,
         RunInputs inputs) {
     byte[] encode() {
@@ -51,6 +53,7 @@ record ForwardedRun(
         out.writeString(traffic.name());
         out.writeLong(nanosLeft);
         out.writeBoolean(isWatched);
+        out.writeBoolean(isAnalyzed);
         write(out, settings);
         inputs.writeTo(out);
         return out.toByteArray();
@@ -67,6 +70,7 @@ record ForwardedRun(
                 new Tenant(in.readString(), readMap(in)),
                 Traffic.valueOf(in.readString()),
                 in.readLong(),
+                in.readBoolean(),
                 in.readBoolean(),
                 readMap(in),
                 RunInputs.readFrom(in));

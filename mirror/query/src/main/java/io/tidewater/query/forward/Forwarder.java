@@ -211,6 +211,7 @@ public final class Forwarder {
                         query.running().traffic(),
                         query.running().nanosLeft(),
                         query.running().isWatched(),
+                        query.report().isPresent(),
                         changedRouteSettings(query.scope()),
                         inputs)
                 .encode();

@@ -97,6 +97,7 @@ public final class PeerPlans {
                     run.traffic(),
                     run.nanosLeft(),
                     run.isWatched(),
+                    run.isAnalyzed(),
                     run.settings(),
                     run.inputs());
         }

@@ -28,7 +28,10 @@ import io.tidewater.query.owner.OwnerReply;
 import io.tidewater.query.owner.OwnerReply.Declined;
 import io.tidewater.query.plan.BoundQuery;
 import io.tidewater.query.plan.QueryPlan;
+import io.tidewater.query.plan.RunReport;
 import io.tidewater.query.plan.RunScope;
+import io.tidewater.query.route.Analysis;
+import io.tidewater.query.route.Explanation;
 import io.tidewater.query.route.Router;
 import io.tidewater.query.system.SystemRows;
 import io.tidewater.query.system.WantedRows;
@@ -44,6 +47,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -69,6 +73,7 @@ public final class PeerRuns {
     private final PeerPlans plans;
     private final Activity activity;
     private final Environment environment;
+    private final String name;
     private final Counter runs;
     /** Nothing changes these, so threads can share them. */
     private final LoadingCache<Map<String, String>, SessionSettings> settings;
@@ -79,6 +84,7 @@ public final class PeerRuns {
         this.router = router;
         this.plans = plans;
         environment = context.environment();
+        name = context.self().name();
         runs = context.metrics().counter("runs_for_peers", "Queries computed for other nodes.");
         settings = Caffeine.newBuilder()
                 .executor(Runnable::run)
@@ -174,13 +180,16 @@ public final class PeerRuns {
         ForwardedRun run = scope.run;
         var query = new BoundQuery(plan, scope, run.inputs(), running);
         query.offerToPeers((_, whole) -> (whole ? defined.sentWith(run) : run).encode());
+        if (run.isAnalyzed()) {
+            query.reportTo(new RunReport());
+        }
         return query;
     }
 
     private OwnerReply compute(BoundQuery query) {
         RunningQuery running = query.running();
         long before = running.workNanos();
-        try (Answer answer = router.answer(query)) {
+        try (Answer answer = query.report().isPresent() ? analyze(query) : router.answer(query)) {
             List<Batch> batches = new ArrayList<>();
             long bytes = 0;
             for (Batch batch; (batch = answer.next()) != null; ) {
@@ -199,6 +208,11 @@ public final class PeerRuns {
                     running.hasProvedSmall(),
                     Delays.NONE);
         }
+    }
+
+    private Answer analyze(BoundQuery query) {
+        return Analysis.asRows(Explanation.measured(query, router.analyze(query), Optional.of(name)))
+                .open(() -> {});
     }
 
     /** With each row's string written out, however many share it here. */

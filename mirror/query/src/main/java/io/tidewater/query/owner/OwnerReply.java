@@ -8,16 +8,21 @@ import io.tidewater.pgsql.PgException;
 import io.tidewater.pgsql.SqlState;
 import io.tidewater.table.codec.ByteInput;
 import io.tidewater.table.codec.ByteOutput;
+import java.util.List;
 
 /** What a node answers to a run that it was asked to do. */
 public sealed interface OwnerReply {
     /** @param small see {@link io.tidewater.engine.admission.RecentQueries} */
     record Rows(HeldRows rows, long workNanos, boolean small, Delays delays) implements OwnerReply {}
 
-    /** The state of a step, for its share of a spread run. */
-    record Folded(byte[] state, long workNanos, Delays delays) implements OwnerReply {
+    /**
+     * The state of a step, for its share of a spread run.
+     *
+     * @param steps the lines of EXPLAIN ANALYZE, if another node has asked for them
+     */
+    record Folded(byte[] state, long workNanos, Delays delays, List<String> steps) implements OwnerReply {
         public Folded(byte[] state, long workNanos) {
-            this(state, workNanos, Delays.NONE);
+            this(state, workNanos, Delays.NONE, List.of());
         }
     }
 
@@ -41,7 +46,7 @@ public sealed interface OwnerReply {
     default OwnerReply after(Delays delays) {
         return switch (this) {
             case Rows rows -> new Rows(rows.rows, rows.workNanos, rows.small, delays);
-            case Folded share -> new Folded(share.state, share.workNanos, delays);
+            case Folded share -> new Folded(share.state, share.workNanos, delays, share.steps);
             case Failure _, Declined _ -> this;
         };
     }
@@ -51,10 +56,11 @@ public sealed interface OwnerReply {
         out.writeBoolean(this instanceof Rows || this instanceof Folded);
         out.writeBoolean(this instanceof Failure || this instanceof Folded);
         switch (this) {
-            case Folded(byte[] state, long workNanos, Delays delays) -> {
+            case Folded(byte[] state, long workNanos, Delays delays, List<String> steps) -> {
                 out.writeSized(state);
                 out.writeZigZag(workNanos);
                 write(out, delays);
+                out.writeList(steps, out::writeString);
             }
             case Rows(HeldRows rows, long workNanos, boolean small, Delays delays) -> {
                 RowsCodec.write(out, rows);
@@ -80,7 +86,7 @@ public sealed interface OwnerReply {
         boolean failure = in.readBoolean();
         if (rows) {
             return failure
-                    ? new Folded(in.readSized(), in.readZigZag(), readDelays(in))
+                    ? new Folded(in.readSized(), in.readZigZag(), readDelays(in), in.readList(in::readString))
                     : new Rows(RowsCodec.read(in), in.readZigZag(), in.readBoolean(), readDelays(in));
         }
         return failure ? new Failure(readError(in)) : Declined.valueOf(in.readString());

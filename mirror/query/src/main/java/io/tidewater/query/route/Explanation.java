@@ -2,6 +2,7 @@ package io.tidewater.query.route;
 
 import static java.util.stream.Collectors.joining;
 
+import com.google.common.collect.ImmutableList;
 import com.google.common.collect.ImmutableMap;
 import io.tidewater.base.Json;
 import io.tidewater.dialect.Binding;
@@ -32,9 +33,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The answer to EXPLAIN: for each table, what was pushed down to its scan and what that let it skip, and then what the run did. */
 public final class Explanation {
-
-    public record Measured(long rows, Duration time, List<String> steps, List<RunReport.Share> shares) {}
-
     private final BoundQuery query;
     private final List<String> lines = new ArrayList<>();
 
@@ -47,7 +45,7 @@ public final class Explanation {
     }
 
     /** One node in PostgreSQL's form, which holds the lines of the text. */
-    private String asJson(@Nullable Measured measured) {
+    private String asJson(@Nullable Duration time) {
         RoughCost.Estimate estimate = RoughCost.of(query);
         var plan = ImmutableMap.of(
                 "Node Type",
@@ -63,53 +61,68 @@ public final class Explanation {
                 "Details",
                 lines);
         return Json.text(List.of(
-                measured == null
+                time == null
                         ? Map.of("Plan", plan)
-                        : ImmutableMap.of(
-                                "Plan", plan, "Execution Time", measured.time().toNanos() / 1e6)));
+                        : ImmutableMap.of("Plan", plan, "Execution Time", time.toNanos() / 1e6)));
     }
 
-    /** @param measured null unless the query was run */
+    /** What a run would read, and its route. */
+    public static List<String> planned(BoundQuery query, Router.Description route) {
+        var explanation = new Explanation(query);
+        explanation.describeScans(false);
+        explanation.describe(route);
+        return explanation.lines;
+    }
+
+    /** @param node its name, if it has run the query for another */
+    public static List<String> measured(BoundQuery query, Analysis run, Optional<String> node) {
+        if (query.plan().translation().hidesRows()) {
+            return ImmutableList.<String>builder()
+                    .addAll(planned(query, run.route()))
+                    .add("Result rows: " + run.rows())
+                    .build();
+        }
+        Optional<BoundQuery> scanned = run.report()
+                .last()
+                .filter(last -> last.way() != RunReport.Way.SPREAD)
+                .map(RunReport.Attempt::query);
+        var explanation = new Explanation(scanned.orElse(query));
+        explanation.describeScans(scanned.isPresent());
+        node.ifPresent(name -> explanation.add(String.format(
+                Locale.ROOT, "Computed by %s in %.3f ms", name, run.time().toNanos() / 1e6)));
+        explanation.describe(run.route());
+        explanation.describeSteps(run);
+        explanation.add("Result rows: " + run.rows());
+        return explanation.lines;
+    }
+
+    /**
+     * @param body {@link #planned} or {@link #measured}
+     * @param time null unless the query was run
+     */
     public static Result.Rows of(
             BoundQuery query,
             String database,
-            Router.Description route,
             Optional<String> owner,
+            List<String> body,
             Command.Explain options,
-            @Nullable Measured measured) {
+            @Nullable Duration time) {
         var explanation = new Explanation(query);
         Snapshot snapshot = query.scope().snapshotIfRead();
         String read = snapshot == null
                 ? "Node state"
                 : "Read of " + database + " at position " + snapshot.position().value();
         explanation.add(read + "  " + RoughCost.of(query));
-        query.plan()
-                .translation()
-                .scans()
-                .forEach(scan -> explanation.describe(
-                        scan, measured != null && measured.shares().isEmpty()));
         owner.ifPresent(text -> explanation.add("Tenant's owner: " + text));
-        if (explanation.hidesRows()) {
-            explanation.add("Counts and route: not shown, since they would tell of hidden rows");
-        } else {
-            explanation.add("Route: " + route.route());
-            route.why().ifPresent(why -> explanation.add("Not in Java, because " + why));
-            explanation.add("Maintained: " + route.maintained());
-            if (measured != null) {
-                explanation.describe(measured);
-            }
-        }
+        explanation.lines.addAll(body);
         if (options.verbose()) {
             explanation.add("Shared as: " + query.plan().sql().strip());
-
             explanation.add("Engine SQL: " + explanation.engineSql());
         }
-        if (measured != null) {
-            explanation.add("Result rows: " + measured.rows());
-            explanation.add(String.format(
-                    Locale.ROOT, "Execution Time: %.3f ms", measured.time().toNanos() / 1e6));
+        if (time != null) {
+            explanation.add(String.format(Locale.ROOT, "Execution Time: %.3f ms", time.toNanos() / 1e6));
         }
-        return rows(options.json() ? List.of(explanation.asJson(measured)) : explanation.lines);
+        return rows(options.json() ? List.of(explanation.asJson(time)) : explanation.lines);
     }
 
     public static Result.Rows rows(List<String> all) {
@@ -129,6 +142,20 @@ public final class Explanation {
                 return Result.Done.of("EXPLAIN");
             }
         };
+    }
+
+    private void describeScans(boolean ran) {
+        query.plan().translation().scans().forEach(scan -> describe(scan, ran));
+    }
+
+    private void describe(Router.Description route) {
+        if (hidesRows()) {
+            add("Counts and route: not shown, since they would tell of hidden rows");
+            return;
+        }
+        add("Route: " + route.route());
+        route.why().ifPresent(why -> add("Not in Java, because " + why));
+        add("Maintained: " + route.maintained());
     }
 
     private void describe(ScanPlan plan, boolean ran) {
@@ -160,8 +187,9 @@ public final class Explanation {
         }
     }
 
-    private void describe(Measured run) {
-        for (RunReport.Share share : run.shares()) {
+    private void describeSteps(Analysis run) {
+        List<RunReport.Share> shares = run.report().shares();
+        for (RunReport.Share share : shares) {
             add(String.format(
                     Locale.ROOT,
                     "Share of %s: keys=%.0f%% work=%.3f ms state=%d bytes",
@@ -169,9 +197,10 @@ public final class Explanation {
                     100 * share.fraction(),
                     share.work().toNanos() / 1e6,
                     share.stateBytes()));
+            lines.addAll(share.steps());
         }
         if (!run.steps().isEmpty()) {
-            add(run.shares().isEmpty() ? "Steps:" : "Steps on this node:");
+            add(shares.isEmpty() ? "Steps:" : "Steps on this node:");
             lines.addAll(run.steps());
         }
     }

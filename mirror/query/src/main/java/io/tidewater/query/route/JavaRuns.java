@@ -14,6 +14,7 @@ import io.tidewater.executor.operator.CompiledQuery;
 import io.tidewater.executor.operator.TooLarge;
 import io.tidewater.pgsql.settings.SettingDefinition;
 import io.tidewater.query.plan.BoundQuery;
+import io.tidewater.query.plan.RunReport;
 import io.tidewater.query.plan.RunSizes.Size;
 import io.tidewater.query.route.StreamChoice.Choice;
 import io.tidewater.scan.Scan;
@@ -177,6 +178,7 @@ public final class JavaRuns {
             rows = null;
         }
         (rows == null ? handedOver : answered).increment();
+        query.report().ifPresent(report -> report.note(RunReport.Way.JAVA, query));
         return rows;
     }
 

@@ -48,6 +48,9 @@ public final class Router {
     /** What EXPLAIN says. */
     public record Description(String route, Optional<String> why, String maintained) {}
 
+    private static final String FEW_ROWS =
+            Statement.Verdict.no("its rows are few").text();
+
     private final QueryEngine engine;
     private final JavaRuns java;
     private final ListRuns lists;
@@ -105,9 +108,51 @@ public final class Router {
         }
     }
 
+    /** Runs it as {@link #answer} does, though never from an earlier answer. It must have a report. */
+    public Analysis analyze(BoundQuery query) {
+        RunReport report = query.report().orElseThrow();
+        long startNanos = System.nanoTime();
+        try {
+            BoundQuery settled = settled(query);
+            report.settle();
+            try (Answer answer = answer(settled, route(settled))) {
+                return Analysis.of(answer, report, startNanos, () -> describeTaken(settled, report));
+            }
+        } catch (PgException e) {
+            throw DataErrors.judged(e, query.plan());
+        }
+    }
+
+    private Description describeTaken(BoundQuery query, RunReport report) {
+        String shapes = maintained.explain(query).text();
+        RunReport.Attempt last = report.last().orElse(null);
+        if (last == null) {
+            return new Description("maintained", Optional.empty(), shapes);
+        }
+        BoundQuery ran = last.query();
+        String before = ran.plan().equals(query.plan()) ? "" : "maintained, and then ";
+        return switch (last.way()) {
+            case JAVA ->
+                new Description(
+                        before + "Java",
+                        Optional.empty(),
+                        query.plan().sizes().isLikelySmall(query.sizeKey()) ? FEW_ROWS : shapes);
+            case SPREAD -> new Description(spread.describe(ran).orElse("Java, spread"), Optional.empty(), shapes);
+            case DUCKDB ->
+                new Description(
+                        before + "DuckDB, " + engine.place(ran.job(false), ran.running()),
+                        Optional.of(JavaRuns.whyNot(ran)),
+                        shapes);
+        };
+    }
+
     /** This node's share of a run that a peer spreads. */
     public OwnerReply fold(BoundQuery query, ByteInput share) {
-        return spread.fold(settled(query), share);
+        OwnerReply reply = spread.fold(settled(query), share);
+        RunReport report = query.report().orElse(null);
+        return report != null && reply instanceof OwnerReply.Folded folded
+                ? new OwnerReply.Folded(folded.state(), folded.workNanos(), folded.delays(), report.steps())
+                : reply;
     }
 
     /** Computes first the few values that decide what its scans read. */
@@ -137,7 +182,7 @@ public final class Router {
         };
     }
 
-    /** For EXPLAIN ANALYZE, which counts what the scans do even if a shape or an earlier answer could spare them. */
+    /** On this node, even if a shape or an earlier answer could spare the scans. */
     public Answer answerByScans(BoundQuery query) {
         return byOwnScans(settled(query));
     }
@@ -180,26 +225,33 @@ public final class Router {
      * @param mayAvoidScans whether an earlier answer or other nodes may spare this node the scans
      */
     private Answer byScans(BoundQuery query, Supplier<@Nullable HeldRows> first, boolean mayAvoidScans) {
-        Job job = query.job(mayAvoidScans);
+        Job job = job(query, mayAvoidScans);
         Supplier<@Nullable HeldRows> inJava = () -> beforeDuckDb(query, first, mayAvoidScans);
 
         for (int failed = 1; ; failed++) {
             try {
                 return failed == 1 ? engine.run(job, query.running(), inJava) : engine.run(job, query.running());
             } catch (PgException e) {
-                job = query.with(query.plan().again(e, failed).orElseThrow(() -> e))
-                        .job(false);
+                job = job(query.with(query.plan().again(e, failed).orElseThrow(() -> e)), false);
             }
         }
     }
 
+    private static Job job(BoundQuery query, boolean mayReuseAnswer) {
+        return query.report().filter(RunReport::isSettled).isPresent()
+                ? DuckDbProfile.of(query.job(false))
+                : query.job(mayReuseAnswer);
+    }
+
     private @Nullable HeldRows beforeDuckDb(BoundQuery query, Supplier<@Nullable HeldRows> first, boolean maySpread) {
-        HeldRows rows = maySpread || query.report().isPresent() ? spread.answer(query) : null;
+        HeldRows rows = maySpread ? spread.answer(query) : null;
         if (rows == null) {
             rows = first.get();
+        } else {
+            query.report().ifPresent(report -> report.note(RunReport.Way.SPREAD, query));
         }
         if (rows == null) {
-            query.report().ifPresent(RunReport::forget);
+            query.report().ifPresent(report -> report.note(RunReport.Way.DUCKDB, query));
             query.plan().sizes().noteUntried(query.sizeKey());
             duckDbRuns.increment();
         }
@@ -216,10 +268,7 @@ public final class Router {
                         .map(compiled -> java.expectedSize(compiled, query))
                         .orElse(Size.LARGE);
         if (size == Size.SMALL && query.plan().sizes().isLikelySmall(query.sizeKey())) {
-            return new Description(
-                    "Java",
-                    Optional.empty(),
-                    Statement.Verdict.no("its rows are few").text());
+            return new Description("Java", Optional.empty(), FEW_ROWS);
         }
         Statement.Verdict shapes = maintained.explain(query);
         String name;

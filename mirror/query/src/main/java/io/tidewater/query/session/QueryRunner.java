@@ -40,6 +40,7 @@ import io.tidewater.query.plan.FeedBounds;
 import io.tidewater.query.plan.QueryPlan;
 import io.tidewater.query.plan.RunReport;
 import io.tidewater.query.plan.Translations.Translated;
+import io.tidewater.query.route.Analysis;
 import io.tidewater.query.route.Explanation;
 import io.tidewater.query.session.PreparedQuery.Reading;
 import io.tidewater.query.setting.SessionConventions;
@@ -793,24 +794,26 @@ public final class QueryRunner implements AutoCloseable {
         BoundQuery query = run.query();
         Optional<String> owner = shared.forwarder().ownerOf(query);
         if (!options.analyze()) {
-
-            return Explanation.of(query, client.database(), shared.router().describe(query), owner, options, null);
+            List<String> body = Explanation.planned(query, shared.router().describe(query));
+            return Explanation.of(query, client.database(), owner, body, options, null);
         }
-        var report = new RunReport();
-        query.reportTo(report);
-        shared.forwarder().offerToPeers(run);
+        query.reportTo(new RunReport());
         long start = environment.nanoTime();
-        long rows = 0;
-        try (Answer answer = shared.router().answerByScans(query)) {
-            for (var batch = answer.next(); batch != null; batch = answer.next()) {
-                rows += batch.size();
+        List<String> body;
+        Duration time;
+        try (Answer fromOwner = shared.forwarder().answer(run).orElse(null)) {
+            if (fromOwner != null) {
+                time = Duration.ofNanos(environment.nanoTime() - start);
+                body = Analysis.lastColumn(fromOwner);
+            } else {
+                Analysis analysis = shared.router().analyze(query);
+                if (analysis.rows() > 0) {
+                    run.changes().apply();
+                }
+                time = analysis.time();
+                body = Explanation.measured(query, analysis, Optional.empty());
             }
         }
-        if (rows > 0) {
-            run.changes().apply();
-        }
-        var measured = new Explanation.Measured(
-                rows, Duration.ofNanos(environment.nanoTime() - start), report.steps(), report.shares());
-        return Explanation.of(query, client.database(), shared.router().describe(query), owner, options, measured);
+        return Explanation.of(query, client.database(), owner, body, options, time);
     }
 }

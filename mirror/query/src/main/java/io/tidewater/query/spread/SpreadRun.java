@@ -115,7 +115,8 @@ final class SpreadRun {
                                 done.node(),
                                 whole.of(done.slots()).fraction(),
                                 Duration.ofNanos(done.share().workNanos()),
-                                done.share().state().length))));
+                                done.share().state().length,
+                                done.share().steps()))));
         running.noteWorkOfOwner(nanos, false);
         outcome.shares().stream()
                 .map(OwnerReply.Folded::delays)

@@ -70,7 +70,8 @@ class IdleNodeTest {
         try (Connection without = server.connectWith("options=-c%20tidewater.java_rows=0")) {
             assertThat(rows(without, "EXPLAIN ANALYZE SELECT count(*) FROM numbers WHERE n < 5"))
                     .contains("Not in Java, because tidewater.java_rows is 0")
-                    .doesNotContain("Steps:");
+                    .contains("Result rows: 1")
+                    .anyMatch(line -> line.matches(" +->  Read numbers  \\(time=\\S+ ms rows=\\d+\\)"));
         }
     }
 

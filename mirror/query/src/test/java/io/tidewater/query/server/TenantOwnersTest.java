@@ -31,6 +31,7 @@ import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.sql.Types;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -115,6 +116,61 @@ class TenantOwnersTest {
             }
         }
         assertThat(asker.count("owner_answers")).isPositive();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"RESET tidewater.java_rows", "SET tidewater.java_rows = 0"})
+    void explainAnalyzeCountsTheRowsOrMeetsTheErrorOfARunOnEitherNode(String executor) throws SQLException {
+        List<String> all = new ArrayList<>();
+        try (Connection session = asker.connect("live")) {
+            rows(session, executor);
+            for (int tenant = 0; tenant < 8; tenant++) {
+                history.advance();
+                for (String query : QUERIES) {
+                    List<String> answer = outcome(session, query, tenant);
+                    List<String> lines = outcome(session, "EXPLAIN ANALYZE " + query, tenant);
+                    all.addAll(lines);
+                    if (answer.stream().anyMatch(row -> row.startsWith("ERROR"))) {
+                        assertThat(lines).as(query).isEqualTo(answer);
+                    } else {
+                        assertThat(lines).as(query).contains("Result rows: " + answer.size());
+                        assertThat(lines.get(lines.indexOf("Steps:") + 1))
+                                .as(query)
+                                .containsPattern(" ms rows=" + answer.size() + "\\b");
+                    }
+                }
+            }
+        }
+        assertThat(all)
+                .contains(OWNER_LINE + "query-1, this node")
+                .anyMatch(line -> line.startsWith("Computed by query-2 in "))
+                .anyMatch(line -> line.contains("->  Read lines  (time="));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"RESET tidewater.java_rows", "SET tidewater.java_rows = 0"})
+    void anOwnersAnalysisTellsNothingOfHiddenRows(String executor) throws SQLException {
+        history.describe(Attributes.NONE.withTopic(SourceAccess.TOPIC, recordWith(BY_TENANT + " AND id < 150")));
+        asker.access.update(users -> users.with(new User(
+                UUID.randomUUID(),
+                "ana",
+                ScramVerifier.forPassword(OwnerNodes.PASSWORD).encoded(),
+                "",
+                Grants.AS_SOURCE)));
+        List.of(asker, owner).forEach(node -> node.mirror.step());
+        try (Connection ana = asker.connect("live", "ana");
+                Connection unrestricted = asker.connect("live")) {
+            rows(ana, "SET app.tenant = " + foreignTenant(unrestricted));
+            rows(ana, executor);
+
+            List<String> lines = rows(ana, "EXPLAIN ANALYZE SELECT count(*) FROM orders");
+
+            assertThat(asker.count("owner_answers")).isEqualTo(1);
+            assertThat(lines.subList(0, lines.size() - 2))
+                    .isEqualTo(rows(ana, "EXPLAIN SELECT count(*) FROM orders"))
+                    .noneMatch(line -> line.matches(".*(Route|Rows|Files|Computed|Steps|estimated).*"));
+            assertThat(lines.get(lines.size() - 2)).isEqualTo("Result rows: 1");
+        }
     }
 
     @Test

@@ -55,7 +55,7 @@ class SpreadScanIT {
                     "EXPLAIN ANALYZE shows the other node's share",
                     () -> plan(cluster, source, "ANALYZE")
                             .toString()
-                            .matches(".*Share of query-2: keys=50%.*Steps on this node:.*Read lines.*"));
+                            .matches(".*Share of query-2: keys=50%.*Read lines.*Steps on this node:.*Read lines.*"));
 
             ProcessHandle worker = ProcessHandle.of((long) gauge(cluster, "query-2", Gauges.WORKER_PID))
                     .orElseThrow();
