@@ -123,7 +123,7 @@ class QueryEngineTest {
     }
 
     @Test
-    void besideDashboardsLargeWorkAndItsHelpersHaveALowPriorityAndEndWithTheirClient() {
+    void besideDashboardsTheHelpersOfLargeWorkHaveALowPriorityAndEndWithTheirClient() {
         while (!engine.servesDashboards()) {
             var _ = engine.inJava(new RunningQuery("portal", () -> {}), () -> "small");
         }
@@ -140,6 +140,7 @@ class QueryEngineTest {
         assertThatThrownBy(() -> engine.inJava(
                         query,
                         () -> query.overRows(1, 100_000_000, () -> {
+                            assertThat(Thread.currentThread()).isSameAs(session);
                             query.allowForStreamed(Integer.MAX_VALUE);
                             query.helpedBy(Runnable::run).execute(() -> helper.complete(Background.isCurrent()));
                             while (true) {

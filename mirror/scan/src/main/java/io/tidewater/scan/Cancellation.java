@@ -1,5 +1,7 @@
 package io.tidewater.scan;
 
+import java.util.concurrent.Executor;
+
 /** Lets a caller stop long work. It is consulted often, from any thread. */
 @FunctionalInterface
 public interface Cancellation {
@@ -21,6 +23,16 @@ public interface Cancellation {
     /** The threads that the work may use at once because nothing else wants them. None on a node that has other queries. */
     default int freeThreads() {
         return 0;
+    }
+
+    /** The threads that large work may use although the node has other queries. */
+    default int contestedThreads() {
+        return 4;
+    }
+
+    /** Counts the tasks that these threads are given as the same work. Each queues for a core, and waits for it when it first gives way. */
+    default Executor helpedBy(Executor threads) {
+        return threads;
     }
 
     /** Says that the work holds so much more heap in large decoded columns, or less. It throws if there is no room. */
@@ -59,6 +71,16 @@ public interface Cancellation {
             @Override
             public int freeThreads() {
                 return first.freeThreads();
+            }
+
+            @Override
+            public int contestedThreads() {
+                return first.contestedThreads();
+            }
+
+            @Override
+            public Executor helpedBy(Executor threads) {
+                return first.helpedBy(threads);
             }
 
             @Override

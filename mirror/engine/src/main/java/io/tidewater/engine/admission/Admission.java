@@ -102,7 +102,12 @@ public final class Admission implements AutoCloseable {
     }
 
     public int placesForLarge() {
-        return backlog.places();
+        return (int) Math.ceil(backlog.share());
+    }
+
+    /** More would only wait for each other's places, and each must find a grouping's groups anew. */
+    int threadsForLarge() {
+        return Math.clamp(Math.round(backlog.share()), 1, Math.max(1, CORES / 2));
     }
 
     /** A turn on a core, for a task that {@linkplain RunningQuery#giveWay gives way}. Null if the task gave that, or ran out of time. */

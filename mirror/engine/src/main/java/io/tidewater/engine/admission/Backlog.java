@@ -13,7 +13,7 @@ import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 
 /**
- * The node's large queries. They end one after another, on the cores that all else leaves. See journal/large-work.md.
+ * The node's large queries. They end one after another, on the cores that all else leaves, or on an eighth of all. See journal/large-work.md.
  *
  * <ul>
  *   <li>The least work left goes first, times the queries that its tenant has here, less a sixteenth of its age. All nodes that have shares of
@@ -37,6 +37,9 @@ final class Backlog {
     static final long LONGEST_FETCH_NANOS = Duration.ofSeconds(1).toNanos();
 
     private static final long MEAN_NANOS = Duration.ofSeconds(2).toNanos();
+
+    /** It gets one place more while its work is behind its share, and one less once that is so far ahead. */
+    private static final long MOST_CREDIT_NANOS = Duration.ofMillis(100).toNanos();
 
     /** One turn of a large query. */
     final class Entry {
@@ -97,7 +100,11 @@ final class Backlog {
     private final LongSupplier clock;
     private final Predicate<Seat> isBlocked;
     private final List<Entry> entries = new ArrayList<>();
-    private int places;
+
+    /** The cores' worth of work that it may do. */
+    private volatile double share;
+
+    private long creditNanos;
     private volatile int heldBack;
     private boolean lacksPlaces;
     private long refused;
@@ -115,7 +122,7 @@ final class Backlog {
         this.cores = cores;
         this.clock = clock;
         this.isBlocked = isBlocked;
-        places = cores;
+        share = cores;
         pace = cores;
         tickNanos = clock.getAsLong();
         sizedNanos = tickNanos;
@@ -133,7 +140,11 @@ final class Backlog {
         long now = clock.getAsLong();
         long passed = Math.max(1, now - tickNanos);
         entries.forEach(this::count);
-        double done = lacksPlaces ? (double) (usedNanos - usedAtTick) / passed : places;
+        double done = lacksPlaces && places() > 0 ? (double) (usedNanos - usedAtTick) / passed : share;
+        creditNanos = Math.clamp(
+                creditNanos + (long) (share * passed) - (usedNanos - usedAtTick),
+                -MOST_CREDIT_NANOS,
+                lacksPlaces ? MOST_CREDIT_NANOS : Math.max(0, creditNanos));
         pace += (done - pace) * passed / (passed + MEAN_NANOS);
         tickNanos = now;
         usedAtTick = usedNanos;
@@ -145,7 +156,7 @@ final class Backlog {
     }
 
     /**
-     * Leaves an eighth of the machine idle, since waking threads and the network need a free core at once. It keeps a quarter for itself.
+     * Leaves an eighth of the machine idle, since waking threads and the network need a free core at once. It keeps an eighth for itself.
      *
      * @param load the share of the machine's cores that was busy or stolen since the last call
      */
@@ -153,8 +164,7 @@ final class Backlog {
         long now = clock.getAsLong();
         double own = (double) (usedNanos - usedAtSizing) / Math.max(1, now - sizedNanos);
         double free = cores * (7 / 8.0 - load) + own;
-        int least = Math.max(1, cores / 4);
-        places = isNeeded ? Math.clamp(Math.round(free), least, Math.max(least, cores * 7 / 8)) : cores;
+        share = isNeeded ? Math.clamp(free, cores / 8.0, cores * 7 / 8.0) : cores;
         sizedNanos = now;
         usedAtSizing = usedNanos;
     }
@@ -164,8 +174,13 @@ final class Backlog {
         return heldBack;
     }
 
+    double share() {
+        return share;
+    }
+
+    /** A share may be less than a core, and a thread on a busy machine gets less than one. */
     synchronized int places() {
-        return places;
+        return Math.min(cores, (int) Math.ceil(share + (double) creditNanos / MOST_CREDIT_NANOS));
     }
 
     synchronized long refused() {
@@ -195,8 +210,8 @@ final class Backlog {
 
     private void deal() {
         long now = clock.getAsLong();
-        int free = places;
-        int fetchers = Math.max(MOST_FETCHERS, places);
+        int free = places();
+        int fetchers = Math.max(MOST_FETCHERS, free);
         int waiting = 0;
         for (Entry entry : entries) {
             boolean fetches = entry.fetchedBytes.getAsLong() >= FETCHER_BYTES;
@@ -220,7 +235,7 @@ final class Backlog {
         for (Entry entry : entries) {
             long own = entry.isRefused ? 0 : entry.effort.leastRemainingNanos();
             long left = entry.deadlineNanos - now;
-            if (!entry.isRefused && left > 0 && ahead + own > Math.min(pace, places) * left) {
+            if (!entry.isRefused && left > 0 && ahead + own > Math.min(pace, share) * left) {
                 entry.isRefused = true;
                 refused++;
                 entry.seats.forEach(seat -> holdBack(seat, false));

@@ -10,8 +10,8 @@ final class Effort {
     /** With so much work a query joins the {@link Backlog}. Less is a middling tenant's panel, or a small one's in cold code. */
     private static final long LARGE_NANOS = 250_000_000;
 
-    /** The same for one of the shares of a spread query. */
-    private static final long LARGE_SHARE_NANOS = LARGE_NANOS / 4;
+    /** The same for all shares of a spread query. It fails if any one of its nodes is too busy for it. */
+    private static final long LARGE_SPREAD_NANOS = LARGE_NANOS / 4;
 
     /** How many times too high a guess by rows alone may be. */
     private static final int GUESS_ERROR = 4;
@@ -40,8 +40,13 @@ final class Effort {
         return Math.max(expectedNanos, usedNanos.get()) >= largeNanos;
     }
 
-    void noteShare() {
-        largeNanos = LARGE_SHARE_NANOS;
+    void noteShare(double fraction) {
+        largeNanos = (long) (LARGE_SPREAD_NANOS * fraction);
+    }
+
+    /** What is left is large too, since refusing it would waste those. */
+    void noteEndedShares(long nanos) {
+        largeNanos = nanos >= LARGE_SPREAD_NANOS ? 0 : largeNanos;
     }
 
     long leastRemainingNanos() {

@@ -14,20 +14,14 @@ final class JavaLimit {
     /** About what DuckDB takes, so a run that is faster than this gains nothing by starting again there. */
     private static final long NANOS_PER_STREAMED_ROW = 100;
 
-    private volatile Thread thread = Thread.currentThread();
-    private long processorAtStart = THREADS.getCurrentThreadCpuTime();
+    private final Thread thread = Thread.currentThread();
+    private final long processorAtStart = THREADS.getCurrentThreadCpuTime();
     private long limitNanos;
     private boolean isLarge;
     private boolean readsMuch;
 
     JavaLimit(Duration limit) {
         limitNanos = limit.toNanos();
-    }
-
-    /** The run goes on on this thread, with its time anew. */
-    void moveHere() {
-        processorAtStart = THREADS.getCurrentThreadCpuTime();
-        thread = Thread.currentThread();
     }
 
     void allowForStreamed(long rows) {

@@ -1,7 +1,5 @@
 package io.tidewater.engine.admission;
 
-import com.google.common.base.Throwables;
-import com.google.common.util.concurrent.Uninterruptibles;
 import io.tidewater.base.Background;
 import io.tidewater.base.Bill;
 import io.tidewater.base.Delay;
@@ -19,10 +17,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executor;
-import java.util.concurrent.Future;
-import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.function.BooleanSupplier;
@@ -99,8 +94,6 @@ public final class RunningQuery implements Cancellation {
     /** The time of a run over fewer rows says more about the compiler and the caches. */
     private static final long NOTABLE_ROWS = 500_000;
 
-    private static final Duration CHECK_INTERVAL = Duration.ofMillis(50);
-
     private static final int DELAYS = Delay.values().length;
     private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
@@ -108,6 +101,7 @@ public final class RunningQuery implements Cancellation {
     private final Cancellation client;
     private final Traffic traffic;
     private boolean provedSmall;
+    private volatile boolean isShare;
     private volatile @Nullable Thread ownThread;
     private volatile @Nullable Admission admission;
     private volatile long arrivalNanos;
@@ -238,6 +232,17 @@ public final class RunningQuery implements Cancellation {
         return freeThreads.getAsInt();
     }
 
+    @Override
+    public int contestedThreads() {
+        Admission joined = admission;
+        return joined == null ? 1 : joined.threadsForLarge();
+    }
+
+    /** Those that may take the blocks of its scans. */
+    public int threadsForBlocks() {
+        return Math.max(freeThreads(), isShare || entry != null ? contestedThreads() : 0);
+    }
+
     public Stage stage() {
         Stage now = stage;
         return waitingForCores.get() > 0 && !now.isInHeavyLane() ? Stage.QUEUED : now;
@@ -307,8 +312,7 @@ public final class RunningQuery implements Cancellation {
     }
 
     /**
-     * Does a turn's work, whose cost it expects by its rows and by earlier runs. Beside dashboards, large work moves to the {@link
-     * Background}, so the task must leave nothing charged to its {@code Work}.
+     * Does a turn's work, whose cost it expects by its rows and by earlier runs.
      *
      * @param kind is equal for runs whose rows cost about the same
      */
@@ -324,12 +328,8 @@ public final class RunningQuery implements Cancellation {
         long before = effort.usedNanos();
         T result = null;
         try {
-            if (isLarge() && joined().servesDashboards() && !Background.isCurrent()) {
-                result = inBackground(task);
-            } else {
-                giveWay();
-                result = task.get();
-            }
+            giveWay();
+            result = task.get();
             return result;
         } finally {
             Optional.ofNullable(Stint.current()).ifPresent(Stint::report);
@@ -338,31 +338,6 @@ public final class RunningQuery implements Cancellation {
                 costs.note(kind, rows, used);
             }
         }
-    }
-
-    private <T extends @Nullable Object> T inBackground(Supplier<T> task) {
-        var outcome = new FutureTask<T>(() -> QueryEngine.work(client, () -> onCore(task)));
-        var ended = new CountDownLatch(1);
-        Background.THREADS.execute(() -> {
-            try {
-                ownThread = Thread.currentThread();
-                Optional.ofNullable(javaLimit).ifPresent(JavaLimit::moveHere);
-                helpers.run(outcome);
-            } finally {
-                ended.countDown();
-            }
-        });
-        waitOffCore(() -> {
-            while (!Uninterruptibles.awaitUninterruptibly(ended, CHECK_INTERVAL)) {
-                // Only this thread can see that its client has gone.
-                var _ = isWanted();
-            }
-        });
-        ownThread = Thread.currentThread();
-        if (outcome.state() == Future.State.FAILED) {
-            Throwables.throwIfUnchecked(outcome.exceptionNow());
-        }
-        return outcome.resultNow();
     }
 
     private void expect(long nanos, boolean isKnown) {
@@ -394,9 +369,16 @@ public final class RunningQuery implements Cancellation {
         return entry;
     }
 
-    /** Says that other nodes do as much for the same statement. */
-    public void noteShare() {
-        effort.noteShare();
+    /** Says that it does only this part of a statement's work. */
+    public void noteShare(double fraction) {
+        isShare = true;
+        effort.noteShare(fraction);
+    }
+
+    /** Says what its statement's shares have cost, on all nodes. */
+    public void noteEndedShares(long nanos) {
+        effort.noteEndedShares(nanos);
+        noteWorkOfOwner(nanos, false);
     }
 
     /** Gives the run more time, for so many rows that it takes block by block. */
@@ -479,13 +461,13 @@ public final class RunningQuery implements Cancellation {
     private void awaitCore(Stint stint) {
         Backlog.Entry large = inBacklog();
         if (large != null) {
-            stint.join(large);
+            stint.join(large, joined().servesDashboards());
         }
         if (stint.seat.isHeldBack) {
             await(true, stint::awaitBacklog);
             check();
         }
-        if (!stint.seat.mayCompute()) {
+        if (!stint.mayCompute()) {
             await(
                     stage.isInHeavyLane() || effort.remainingNanos() >= Effort.HEAVY_NANOS,
                     checks -> joined().scheduler.await(stint.seat, checks));
@@ -573,9 +555,11 @@ public final class RunningQuery implements Cancellation {
         }
     }
 
-    /** Counts the tasks that these threads are given as its own work. Each queues for a core, and waits for it when it first gives way. */
+    /** Beside dashboards, a large query's helpers are in the {@link Background}. Its own thread keeps its priority, and so cannot starve. */
+    @Override
     public Executor helpedBy(Executor threads) {
-        return task -> Background.orElse(threads).execute(() -> helpers.run(() -> help(bill.charging(task))));
+        return task -> (entry != null && joined().servesDashboards() ? Background.THREADS : threads)
+                .execute(() -> helpers.run(() -> help(bill.charging(task))));
     }
 
     private void help(Runnable task) {

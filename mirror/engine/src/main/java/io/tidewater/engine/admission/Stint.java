@@ -20,8 +20,11 @@ final class Stint implements AutoCloseable {
     private final Scheduler scheduler;
     private final Effort effort;
 
-    /** The kernel puts such a thread last. It could also lose its core while it makes the others' changes to the schedule. */
-    private final boolean isInBackground = Background.isCurrent();
+    /**
+     * Whether only the {@link Backlog} stops it. A thread in the background could lose its core while it makes the others' changes to the
+     * schedule, and any other would starve there behind small queries.
+     */
+    private boolean isUnscheduled = Background.isCurrent();
 
     private long reportedNanos;
     private Backlog.@Nullable Entry entry;
@@ -43,10 +46,14 @@ final class Stint implements AutoCloseable {
         return System.nanoTime() - reportedNanos >= REPORT_NANOS;
     }
 
+    boolean mayCompute() {
+        return isUnscheduled || seat.mayCompute();
+    }
+
     void report() {
         measure();
         long remainingNanos = effort.remainingNanos();
-        if (isInBackground || Seat.rankOf(remainingNanos) == seat.rank()) {
+        if (isUnscheduled || Seat.rankOf(remainingNanos) == seat.rank()) {
             seat.heardNanos = reportedNanos;
         } else {
             scheduler.update(seat, remainingNanos);
@@ -56,13 +63,21 @@ final class Stint implements AutoCloseable {
     /** A small query wakes several threads on its way, and the kernel would keep each behind this one for milliseconds. */
     @SuppressWarnings("ThreadPriorityCheck")
     void letWakingThreadsPass() {
-        if (!isInBackground && seat.hasPlace && effort.remainingNanos() >= YIELDING_NANOS) {
+        if (!isUnscheduled && seat.hasPlace && effort.remainingNanos() >= YIELDING_NANOS) {
             Thread.yield();
         }
     }
 
-    /** From now on it needs a place among the large queries too. */
-    void join(Backlog.Entry large) {
+    /**
+     * From now on it needs a place among the large queries.
+     *
+     * @param isEnough whether those leave room for all others
+     */
+    void join(Backlog.Entry large, boolean isEnough) {
+        if (isEnough && !isUnscheduled) {
+            scheduler.remove(seat);
+            isUnscheduled = true;
+        }
         if (!large.equals(entry)) {
             leaveBacklog();
             entry = large;
@@ -111,7 +126,7 @@ final class Stint implements AutoCloseable {
     }
 
     private void end() {
-        if (!isInBackground) {
+        if (!isUnscheduled) {
             scheduler.remove(seat);
         }
         measure();
@@ -121,9 +136,7 @@ final class Stint implements AutoCloseable {
         reportedNanos = System.nanoTime();
         seat.processorNanos = processorTime();
         seat.heardNanos = reportedNanos;
-        if (isInBackground) {
-            seat.hasPlace = true;
-        } else {
+        if (!isUnscheduled) {
             scheduler.add(seat, effort.remainingNanos());
         }
         CURRENT.set(this);

@@ -1,6 +1,7 @@
 package io.tidewater.engine.admission;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
 
 import io.tidewater.engine.Tenant;
 import java.util.ArrayList;
@@ -12,6 +13,7 @@ import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** On a clock of its own, with queries whose threads compute whenever they have a place. */
@@ -22,7 +24,7 @@ class BacklogTest {
 
     private final Set<Seat> blocked = new HashSet<>();
     private long now;
-    private final Backlog backlog = new Backlog(8, () -> now, blocked::contains);
+    private Backlog backlog = new Backlog(8, () -> now, blocked::contains);
     private final List<Query> open = new ArrayList<>();
     private long wastedNanos;
 
@@ -90,15 +92,15 @@ class BacklogTest {
         }
     }
 
-    private void keepMachineBusy() {
-        backlog.leaveRoom(1, true);
+    private void leaveTwoCores() {
+        backlog.leaveRoom(5 / 8.0, true);
         assertThat(backlog.places()).isEqualTo(2);
     }
 
     @ParameterizedTest
     @ValueSource(longs = {1, 2, 3, 4})
     void underFiveTimesTooMuchTheCoresGoToQueriesThatEnd(long seed) {
-        keepMachineBusy();
+        leaveTwoCores();
         var random = new Random(seed);
         List<Query> all = new ArrayList<>();
         for (int i = 0; i < 1000; i++) {
@@ -115,7 +117,7 @@ class BacklogTest {
 
     @Test
     void equalQueriesEndOneAfterAnotherAndThoseWithoutAChanceAreRefusedAtOnce() {
-        keepMachineBusy();
+        leaveTwoCores();
         List<Query> all =
                 Stream.generate(() -> start("a", 6000, 10_000)).limit(9).toList();
         pass(10_000);
@@ -126,7 +128,7 @@ class BacklogTest {
 
     @Test
     void aQueryThatIsAloneIsNeverRefused() {
-        keepMachineBusy();
+        leaveTwoCores();
         var overrated = new Query("a", 1000, 100_000, 2000);
         pass(1000);
         assertThat(overrated.end).isEqualTo(End.ANSWERED);
@@ -134,7 +136,7 @@ class BacklogTest {
 
     @Test
     void neitherAFloodOfCheaperQueriesNorOneTenantsQueueStarvesAnother() {
-        keepMachineBusy();
+        leaveTwoCores();
         Query costly = start("a", 1000, NO_TIMEOUT);
         List<Query> flood =
                 Stream.generate(() -> start("b", 200, NO_TIMEOUT)).limit(100).toList();
@@ -151,7 +153,7 @@ class BacklogTest {
 
     @Test
     void onlyAFewWaitForTheStoreAtOnceUnlessThatHangs() {
-        keepMachineBusy();
+        leaveTwoCores();
         for (int i = 0; i < Backlog.MOST_FETCHERS; i++) {
             Query fetching = start("a", 100, NO_TIMEOUT);
             fetching.fetchedBytes = Backlog.FETCHER_BYTES;
@@ -170,11 +172,26 @@ class BacklogTest {
 
     @Test
     void aThreadThatWaitsForAnotherLeavesItItsPlace() {
-        keepMachineBusy();
+        leaveTwoCores();
         Query query = start("a", 1000, NO_TIMEOUT);
         blocked.addAll(query.seats.subList(0, 2));
         pass(10);
         assertThat(query.seats.subList(2, 4)).noneMatch(seat -> seat.isHeldBack);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, 1", "2, 1", "4, 0.6", "8, 1", "8, 0.6", "32, 0.8"})
+    void onAFullMachineItGetsAnEighthAndNoMore(int cores, double coreOfEachThread) {
+        backlog = new Backlog(cores, () -> now, blocked::contains);
+        backlog.leaveRoom(1, true);
+        List<Query> busy = List.of(start("a", 50_000, NO_TIMEOUT), start("b", 50_000, NO_TIMEOUT));
+        while (now < 20_000 * MILLI) {
+            now += TICK;
+            busy.forEach(query -> query.effort.add((long) (TICK * coreOfEachThread * query.placed())));
+            backlog.tick();
+        }
+        double used = busy.stream().mapToLong(query -> query.effort.usedNanos()).sum();
+        assertThat(used / now).isCloseTo(cores / 8.0, withinPercentage(5));
     }
 
     @Test

@@ -14,6 +14,7 @@ import io.tidewater.query.owner.OwnerCalls;
 import io.tidewater.query.system.SystemRows;
 import io.tidewater.query.system.SystemScans;
 import io.tidewater.scan.Cancellation;
+import io.tidewater.scan.Dealt;
 import io.tidewater.scan.FirstRows;
 import io.tidewater.scan.Scan;
 import io.tidewater.scan.ScanCounts;
@@ -228,9 +229,21 @@ public final class BoundQuery {
         return Optional.ofNullable(forPeers);
     }
 
-    /** The threads that may work beside its own, for as long as the statement has free ones. */
-    public Helpers helpers(Cancellation statement) {
-        return new Helpers(running.helpedBy(HELPERS), statement, block -> running.onCore(block::getAsBoolean));
+    /** The threads that may work beside its own. */
+    public Helpers helpers(Dealt dealt) {
+        var threads = new Cancellation() {
+            @Override
+            public void check() {}
+
+            @Override
+            public int freeThreads() {
+                return running.threadsForBlocks();
+            }
+        };
+        return new Helpers(
+                running.helpedBy(HELPERS),
+                threads.and(running).and(dealt),
+                block -> running.onCore(block::getAsBoolean));
     }
 
     public QueryPlan plan() {

@@ -17,6 +17,7 @@ import io.tidewater.query.plan.BoundQuery;
 import io.tidewater.query.plan.RunReport;
 import io.tidewater.query.plan.RunSizes.Size;
 import io.tidewater.query.route.StreamChoice.Choice;
+import io.tidewater.scan.Dealt;
 import io.tidewater.scan.Scan;
 import java.time.Duration;
 import java.util.Optional;
@@ -188,10 +189,6 @@ public final class JavaRuns {
         return choice == null
                 ? compiled.run(evaluator, query.scans()::get, maxRows(query), giveWay)
                 : compiled.run(
-                        evaluator,
-                        choice.streams(),
-                        query.helpers(query.running()),
-                        choice.limit(maxRows(query)),
-                        giveWay);
+                        evaluator, choice.streams(), query.helpers(Dealt.ALL), choice.limit(maxRows(query)), giveWay);
     }
 }

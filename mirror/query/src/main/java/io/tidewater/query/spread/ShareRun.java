@@ -13,7 +13,6 @@ import io.tidewater.executor.operator.TooLarge;
 import io.tidewater.query.owner.OwnerReply;
 import io.tidewater.query.owner.OwnerReply.Declined;
 import io.tidewater.query.plan.BoundQuery;
-import io.tidewater.scan.Cancellation;
 import io.tidewater.scan.Dealt;
 import io.tidewater.table.filter.Filter;
 import java.util.ArrayList;
@@ -35,12 +34,9 @@ record ShareRun(QueryEngine engine, Divisible plan, BoundQuery query) {
     /** Fewer rows are not worth taking block by block. */
     private static final int FEW_ROWS = 512;
 
-    /** Each block waits for a core behind all cheaper queries, so even a busy node can let so many try. */
-    private static final int THREADS = Math.max(1, Runtime.getRuntime().availableProcessors() / 2);
-
     OwnerReply fold(Share share) {
         Division division = plan.division(share.division());
-        query.running().noteShare();
+        query.running().noteShare(share.fraction());
         long before = query.running().workNanos();
         byte[] state;
         try {
@@ -112,29 +108,13 @@ record ShareRun(QueryEngine engine, Divisible plan, BoundQuery query) {
 
     private SharedRun open(BitSet scans, Map<Integer, Filter> ranges, Dealt dealt) {
         RunningQuery running = query.running();
-        var part = new Cancellation() {
-            @Override
-            public void check() {
-                running.check();
-            }
-
-            @Override
-            public int freeThreads() {
-                return Math.max(THREADS, running.freeThreads());
-            }
-
-            @Override
-            public Dealt dealt() {
-                return dealt;
-            }
-        };
         CompiledQuery compiled = query.compiled().orElseThrow();
         return compiled.share(
                 query.binding().evaluator(),
                 compiled.streams(
-                        query.openOnly(scans, ranges, running.and(part))::get,
+                        query.openOnly(scans, ranges, running.and(dealt))::get,
                         scan -> scan.estimatedRows() >= FEW_ROWS),
-                query.helpers(part),
+                query.helpers(dealt),
                 MOST_ROWS,
                 running::giveWay);
     }

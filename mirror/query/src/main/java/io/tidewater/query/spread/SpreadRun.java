@@ -117,7 +117,7 @@ final class SpreadRun {
                                 Duration.ofNanos(done.share().workNanos()),
                                 done.share().state().length,
                                 done.share().steps()))));
-        running.noteWorkOfOwner(nanos, false);
+        running.noteEndedShares(nanos);
         outcome.shares().stream()
                 .map(OwnerReply.Folded::delays)
                 .max(Comparator.comparingLong(Delays::totalNanos))

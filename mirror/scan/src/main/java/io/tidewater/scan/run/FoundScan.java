@@ -225,7 +225,7 @@ record FoundScan(Split split, List<Hit> hits, long estimatedRows, TableView view
         var _ = reading.inThreads(cost(), () -> {
             IntConsumer action = actions.get();
             for (int index; (index = taken.getAndIncrement()) < hits.size(); ) {
-                reading.check();
+                reading.giveWay();
                 Reading.letOthersRun();
                 action.accept(index);
             }

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -16,9 +17,8 @@ import org.jspecify.annotations.Nullable;
 
 /** One statement's access to files. */
 public final class Reading implements Cancellation {
-    private static final int MAX_CONTESTED_THREADS = 4;
     private static final long ROWS_PER_FREE_THREAD = 1 << 13;
-    private static final long ROWS_PER_CONTESTED_THREAD = 1 << 23;
+    private static final long ROWS_PER_CONTESTED_THREAD = 1 << 20;
 
     private final Storage storage;
     private final Cancellation cancellation;
@@ -88,18 +88,25 @@ public final class Reading implements Cancellation {
 
     /** Runs a task on as many threads as so many rows are worth, and returns what each gave. They share the work themselves. */
     <T> List<T> inThreads(long rows, Supplier<T> task) {
-        int threads = Math.max(
-                (int) Math.min(rows / ROWS_PER_FREE_THREAD, freeThreads()),
-                Math.clamp(rows / ROWS_PER_CONTESTED_THREAD, 1, MAX_CONTESTED_THREADS));
-        if (threads == 1) {
+        int free = (int) Math.min(rows / ROWS_PER_FREE_THREAD, freeThreads());
+        int threads = Math.max(free, (int)
+                Math.min((long) (rows * dealt().share()) / ROWS_PER_CONTESTED_THREAD, cancellation.contestedThreads()));
+        if (threads <= 1) {
             return List.of(run(task));
         }
-        List<CompletableFuture<T>> tasks = Stream.generate(() -> CompletableFuture.supplyAsync(
-                        () -> run(task), storage.environment().io()))
+        Executor io = storage.environment().io();
+        Executor helpers = threads == free ? io : cancellation.helpedBy(io);
+        List<CompletableFuture<T>> tasks = Stream.generate(
+                        () -> CompletableFuture.supplyAsync(() -> run(task), helpers))
                 .limit(threads)
                 .toList();
         // Even after a failure, since they charge the statement's memory.
-        tasks.forEach(each -> each.handle((_, _) -> true).join());
+        Runnable wait = () -> tasks.forEach(each -> each.handle((_, _) -> true).join());
+        if (threads == free) {
+            wait.run();
+        } else {
+            cancellation.waitFor(wait);
+        }
         return tasks.stream().map(Waits::outcome).toList();
     }
 
