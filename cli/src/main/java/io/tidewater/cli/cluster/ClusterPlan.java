@@ -1,5 +1,6 @@
 package io.tidewater.cli.cluster;
 
+import com.google.common.base.Strings;
 import io.tidewater.base.ClusterConfig;
 import io.tidewater.base.FurtherSourceSettings;
 import io.tidewater.base.NodeSpec;
@@ -205,7 +206,9 @@ public record ClusterPlan(
                 .forEach(secrets::remove);
         String access = System.getenv("AWS_ACCESS_KEY_ID");
         String secret = System.getenv("AWS_SECRET_ACCESS_KEY");
-        if (access != null && secret != null && System.getenv("AWS_SESSION_TOKEN") == null) {
+        if (!Strings.isNullOrEmpty(access)
+                && !Strings.isNullOrEmpty(secret)
+                && System.getenv("AWS_SESSION_TOKEN") == null) {
             secrets.put(Secret.STORE_ACCESS_KEY, access);
             secrets.put(Secret.STORE_SECRET_KEY, secret);
         }

@@ -33,6 +33,11 @@ public record ClusterConfig(UUID id, List<NodeSpec> nodes, Map<String, String> s
         nodes = List.copyOf(nodes);
         settings = Map.copyOf(settings);
         secrets = Map.copyOf(secrets);
+        secrets.forEach((secret, value) -> {
+            if (value.isBlank()) {
+                throw new UserError(secret.key() + " must not be empty.");
+            }
+        });
         settings.forEach((name, text) -> settingNamed(name).parse(text));
         SettingConflicts.refuse(settings);
         FurtherSourceSettings.check(settings);

@@ -137,9 +137,10 @@ public final class ConfigFile {
             String value = found.group(1).isEmpty()
                     ? variables.get(found.group(2))
                     : found.group().substring(1);
-            if (value == null) {
-                throw new UserError("%s: %s needs the environment variable %s, which is not set."
-                        .formatted(file, key, found.group(2)));
+            // A secret that failed to load is often empty, and an empty setting has a meaning of its own.
+            if (value == null || value.isBlank()) {
+                throw new UserError("%s: %s needs the environment variable %s, which is %s."
+                        .formatted(file, key, found.group(2), value == null ? "not set" : "empty"));
             }
             return Matcher.quoteReplacement(value);
         });

@@ -16,6 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 
 class ConfigFileTest {
     @TempDir
@@ -65,6 +66,25 @@ class ConfigFileTest {
         assertThatThrownBy(() -> ConfigFile.read(file, Map.of("SECRET", "s")))
                 .isInstanceOf(UserError.class)
                 .hasMessageContaining("node.query-1 needs the environment variable HOST");
+    }
+
+    @Test
+    void anEmptyVariableIsRefused() throws IOException {
+        Files.writeString(file, Files.readString(file) + "source.billing.url = ${BILLING}\n");
+        for (String blank : List.of("", " \n")) {
+            assertThatThrownBy(() -> ConfigFile.read(file, Map.of("BILLING", blank)))
+                    .isInstanceOf(UserError.class)
+                    .hasMessageContaining("source.billing.url needs the environment variable BILLING, which is empty");
+        }
+    }
+
+    @ParameterizedTest
+    @EnumSource(Secret.class)
+    void anEmptySecretIsRefused(Secret secret) throws IOException {
+        Files.writeString(file, Files.readString(file).replace(config.secret(secret), ""));
+        assertThatThrownBy(() -> ConfigFile.read(file))
+                .isInstanceOf(UserError.class)
+                .hasMessage(secret.key() + " must not be empty.");
     }
 
     @Test
