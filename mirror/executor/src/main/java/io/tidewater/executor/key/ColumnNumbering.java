@@ -4,16 +4,17 @@ import io.tidewater.executor.vector.Representation;
 import io.tidewater.executor.vector.Vector;
 
 /** Numbers the distinct values of one column from 0, in the order in which they are added. Null is one of them. */
-sealed interface ColumnNumbering permits NumberNumbering, BytesNumbering, ValueNumbering {
+sealed interface ColumnNumbering permits NumberNumbering, CodeNumbering, BytesNumbering, ValueNumbering {
     /** Gives rows the numbers of their values, or -1. It serves one thread, and no values may be added meanwhile. */
     interface Finder {
         void find(Vector values, int[] numbers);
     }
 
-    static ColumnNumbering of(Representation representation, Density density) {
+    /** @param isProbed whether several threads may ask for finders */
+    static ColumnNumbering of(Representation representation, Density density, boolean isProbed) {
         return switch (representation) {
             case INTEGER, BOOLEAN, DATE, FLOAT, DECIMAL -> new NumberNumbering(representation, density);
-            case TEXT, UUID, BYTEA -> new BytesNumbering(representation, density);
+            case TEXT, UUID, BYTEA -> isProbed ? new BytesNumbering(representation, density) : new CodeNumbering(representation, density);
             case BOXED -> new ValueNumbering(representation);
         };
     }

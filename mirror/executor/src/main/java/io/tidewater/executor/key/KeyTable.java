@@ -20,17 +20,23 @@ public final class KeyTable {
 
     private final int expectedKeys;
     private final long lookups;
+    private final boolean isProbed;
     private ColumnNumbering[] columns = {};
 
     /** One for each column but the first. */
     private PairNumbering[] pairs = {};
 
     public KeyTable() {
-        this(0, 0);
+        this(0, 0, false);
     }
 
     /** @param lookups about how many rows will only be looked for */
     KeyTable(int expectedKeys, long lookups) {
+        this(expectedKeys, lookups, true);
+    }
+
+    private KeyTable(int expectedKeys, long lookups, boolean isProbed) {
+        this.isProbed = isProbed;
         this.expectedKeys = expectedKeys;
         this.lookups = lookups;
     }
@@ -41,7 +47,8 @@ public final class KeyTable {
             columns = new ColumnNumbering[keys.size()];
             pairs = new PairNumbering[keys.size() - 1];
             int each = keys.size() == 1 ? expectedKeys : 0;
-            Arrays.setAll(columns, i -> ColumnNumbering.of(keys.get(i).representation(), new Density(each, lookups)));
+            Arrays.setAll(
+                    columns, i -> ColumnNumbering.of(keys.get(i).representation(), new Density(each, lookups), isProbed));
             Arrays.setAll(
                     pairs, i -> new PairNumbering(new Density(i == pairs.length - 1 ? expectedKeys : 0, lookups)));
         }

@@ -33,6 +33,8 @@ public final class ByteValues extends Vector {
     /** Whether the arrays of its entries will hold those of a later block too. */
     private final boolean overwritten;
 
+    private final @Nullable Object codebook;
+
     public ByteValues(
             Representation representation,
             int size,
@@ -41,7 +43,7 @@ public final class ByteValues extends Vector {
             int entryCount,
             int @Nullable [] codes,
             long @Nullable [] nulls) {
-        this(representation, size, data, offsets, entryCount, codes, nulls, false);
+        this(representation, size, data, offsets, entryCount, codes, nulls, false, null);
     }
 
     ByteValues(
@@ -52,9 +54,11 @@ public final class ByteValues extends Vector {
             int entryCount,
             int @Nullable [] codes,
             long @Nullable [] nulls,
-            boolean overwritten) {
+            boolean overwritten,
+            @Nullable Object codebook) {
         super(representation, size, nulls);
         this.overwritten = overwritten;
+        this.codebook = codebook;
         this.data = data;
         this.offsets = offsets;
         this.entryCount = entryCount;
@@ -82,6 +86,17 @@ public final class ByteValues extends Vector {
         return codes == null || overwritten ? null : new Codes(offsets, entryCount, codes, nulls, size);
     }
 
+    /** Null unless it has codes that are equal just if their strings are, also those of other vectors with this object. */
+    public @Nullable Object codebook() {
+        return codebook;
+    }
+
+    /** So many rows that hold these of its entries. */
+    public ByteValues withCodes(int count, int[] entries, long @Nullable [] newNulls) {
+        return new ByteValues(
+                representation, count, data, offsets, entryCount, entries, newNulls, overwritten, codebook);
+    }
+
     /** Whether work is saved by doing it for each entry rather than for each row. */
     public boolean hasFewEntries() {
         return codes != null && entryCount <= size / 2;
@@ -89,7 +104,7 @@ public final class ByteValues extends Vector {
 
     /** A row for each entry. */
     public ByteValues entries() {
-        return new ByteValues(representation, entryCount, data, offsets, entryCount, null, null, overwritten);
+        return new ByteValues(representation, entryCount, data, offsets, entryCount, null, null, overwritten, null);
     }
 
     /** The rows that hold one of these entries. Null rows may be among them. */
@@ -162,15 +177,7 @@ public final class ByteValues extends Vector {
             }
             at += part.size;
         }
-        var first = (ByteValues) parts.getFirst();
-        return new ByteValues(
-                first.representation,
-                size,
-                first.data,
-                first.offsets,
-                first.entryCount,
-                codes,
-                Bits.count(nulls) == 0 ? null : nulls);
+        return ((ByteValues) parts.getFirst()).withCodes(size, codes, Bits.count(nulls) == 0 ? null : nulls);
     }
 
     private boolean isSmallerThanItsRows() {
@@ -251,8 +258,7 @@ public final class ByteValues extends Vector {
 
     @Override
     ByteValues take(int[] rows, int count, long @Nullable [] newNulls) {
-        int[] entries = codes == null ? rows : Selections.compose(codes, rows, count);
-        return new ByteValues(representation, count, data, offsets, entryCount, entries, newNulls, overwritten);
+        return withCodes(count, codes == null ? rows : Selections.compose(codes, rows, count), newNulls);
     }
 
     @Override

@@ -1,8 +1,12 @@
 package io.tidewater.executor.vector;
 
+import static java.util.Objects.requireNonNull;
 import org.jspecify.annotations.Nullable;
 
-/** Collects {@link ByteValues}, and copies a dictionary's entry only once for as long as that dictionary keeps coming. */
+/**
+ * Collects {@link ByteValues}. It copies only their codes while all have one codebook, and otherwise a dictionary's entry only once for
+ * as long as that dictionary keeps coming.
+ */
 final class CodedAppender extends Appender {
     private final ByteAppender entries;
     private final EntryMap known = new EntryMap();
@@ -10,6 +14,9 @@ final class CodedAppender extends Appender {
 
     /** Null for as long as each row has had an entry of its own. */
     private int @Nullable [] codes;
+
+    /** One with all entries so far, while its codes are a codebook's. */
+    private @Nullable ByteValues book;
 
     CodedAppender(Representation representation, int expectedRows) {
         super(representation);
@@ -31,8 +38,26 @@ final class CodedAppender extends Appender {
 
     @Override
     public void addAll(Vector from) {
+        var strings = (ByteValues) from;
+        if (strings.codebook() != null && (book == null ? size == 0 : strings.codebook().equals(book.codebook()))) {
+            book = book == null || strings.entryCount() > book.entryCount() ? strings : book;
+            markNulls(from);
+            System.arraycopy(requireNonNull(strings.codes()), 0, codesFor(from.size), size, from.size);
+            size += from.size;
+            return;
+        } else if (book != null) {
+            ByteValues earlier = vector();
+            book = null;
+            codes = null;
+            size = 0;
+            copy(earlier);
+        }
         markNulls(from);
-        Codes coded = ((ByteValues) from).dictionaryCodes();
+        copy(strings);
+    }
+
+    private void copy(ByteValues from) {
+        Codes coded = from.dictionaryCodes();
         if (coded != null) {
             int[] own = Arena.atLeastInts(from.size);
             known.map(coded, own, fresh -> {
@@ -66,6 +91,9 @@ final class CodedAppender extends Appender {
 
     @Override
     public ByteValues vector() {
+        if (book != null) {
+            return book.withCodes(size, requireNonNull(codes), nullsFor(size));
+        }
         ByteValues all = entries.vector();
         return new ByteValues(representation, size, all.data(), all.offsets(), all.size, codes, nullsFor(size));
     }

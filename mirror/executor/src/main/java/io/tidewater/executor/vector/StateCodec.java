@@ -189,7 +189,7 @@ public final class StateCodec {
         int start = in.skip(offsets[size]);
         Work.charge(offsets[size]);
         byte[] data = Arrays.copyOfRange(in.array(), start, start + offsets[size]);
-        return new ByteValues(representation, size, data, offsets, size, null, nulls, false);
+        return new ByteValues(representation, size, data, offsets, size, null, nulls);
     }
 
     /** One in the form that {@link io.tidewater.dialect.plan.Expr} describes. */

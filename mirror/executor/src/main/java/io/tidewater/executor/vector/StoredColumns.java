@@ -46,7 +46,8 @@ public final class StoredColumns {
                         bytes.codes() == null ? size : bytes.entryCount(),
                         bytes.codes(),
                         bytes.nulls(),
-                        isTransient && bytes.codes() == null);
+                        isTransient && bytes.codes() == null,
+                        bytes.codes() == null ? null : bytes.codebook());
         };
     }
 

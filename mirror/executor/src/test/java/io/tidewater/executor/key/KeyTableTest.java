@@ -1,5 +1,14 @@
 package io.tidewater.executor.key;
 
+import io.tidewater.executor.vector.StoredColumns;
+import io.tidewater.executor.vector.Representation;
+import io.tidewater.executor.vector.Loans;
+import io.tidewater.executor.vector.Appender;
+import io.tidewater.table.vector.BytesVector;
+import io.tidewater.table.vector.Bits;
+import io.tidewater.table.page.StringTable;
+import java.util.Arrays;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Lists;
@@ -86,6 +95,52 @@ class KeyTableTest {
         halves.getFirst().addAll(halves.getLast(), IntStream.range(0, groups).toArray(), groups);
 
         assertThat(halves.getFirst().counts(groups)).isEqualTo(counts);
+    }
+
+    /** The codebook grows meanwhile. For odd seeds, blocks come at last that have another or none. */
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void codesStandForTheirStrings(long seed) {
+        var random = new Random(seed);
+        var codebook = new StringTable(1 << 16, 1 << 20);
+        int spread = 1 << random.nextInt(14);
+        List<Vector> blocks = new ArrayList<>();
+        for (int block = 0; block < 12; block++) {
+            boolean strays = seed % 2 == 1 && block > seed % 11 && random.nextBoolean();
+            StringTable own = strays ? new StringTable(1 << 16, 1 << 20) : codebook;
+            int[] codes = random.ints(1 + random.nextInt(1500), 0, spread + block)
+                    .mapToObj(value -> "x".repeat(value % 20).concat(Integer.toString(value)).getBytes(UTF_8))
+                    .mapToInt(text -> own.intern(text, 0, text.length))
+                    .toArray();
+            long[] nulls = random.nextInt(4) == 0 ? Bits.allocate(codes.length) : null;
+            for (int i = 0; nulls != null && i < 5; i++) {
+                Bits.set(nulls, random.nextInt(codes.length));
+            }
+            BytesVector stored = own.entries().withCodes(codes, nulls);
+            blocks.add(StoredColumns.read(strays && random.nextBoolean() ? stored.flatten() : stored, SqlType.TEXT));
+        }
+        Map<List<Object>, Integer> model = new HashMap<>();
+        var table = new KeyTable();
+        var copy = Appender.sharingStrings(Representation.TEXT, 0);
+        try (var loans = new Loans()) {
+            for (Vector block : blocks) {
+                int[] numbers = loans.during(() -> {
+                    copy.addAll(block);
+                    return table.add(List.of(block));
+                });
+                assertThat(Arrays.copyOf(numbers, block.size()))
+                        .isEqualTo(rows(List.of(block))
+                                .mapToInt(key -> model.computeIfAbsent(key, _ -> model.size()))
+                                .toArray());
+            }
+
+            assertThat(rows(List.of(table.column(0))).mapToInt(model::get).toArray())
+                    .isEqualTo(IntStream.range(0, model.size()).toArray());
+            assertThat(table.finder().find(List.of(blocks.getFirst())))
+                    .isEqualTo(rows(List.of(blocks.getFirst())).mapToInt(model::get).toArray());
+            assertThat(rows(List.of(copy.vector())).toList())
+                    .isEqualTo(blocks.stream().flatMap(block -> rows(List.of(block))).toList());
+        }
     }
 
     /** As when a thread gets some of a table's row groups. The last ones are too sparse for pages, or too far away. */

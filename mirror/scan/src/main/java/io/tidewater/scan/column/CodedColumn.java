@@ -169,7 +169,7 @@ final class CodedColumn implements DecodedColumn {
                     ? table.entries().take(used)
                     : requireNonNull(own).take(used);
         }
-        return new BytesVector(entries.data(), entries.offsets(), taken, nulls);
+        return entries.withCodes(taken, nulls);
     }
 
     @Override
@@ -185,7 +185,7 @@ final class CodedColumn implements DecodedColumn {
         BytesVector entries = own == null ? buffer.dictionaryOf(requireNonNull(table)) : buffer.dictionaryOf(own);
         int[] taken = buffer.codes(count);
         long[] nulls = codes.takeCodes(among, rows, count, true, taken);
-        return new BytesVector(entries.data(), entries.offsets(), taken, nulls);
+        return entries.withCodes(taken, nulls);
     }
 
     @Override

@@ -242,7 +242,7 @@ public final class ColumnBuffer {
         }
         if (table != null) {
             BytesVector entries = table.entries();
-            return new BytesVector(entries.data(), entries.offsets(), codes, hasNulls ? nullsFor(codes.length) : null);
+            return entries.withCodes(codes, hasNulls ? nullsFor(codes.length) : null);
         }
         // Readers take the rest for entries too.
         Arrays.fill(offsets, size + 1, offsets.length, offsets[size]);
@@ -264,7 +264,7 @@ public final class ColumnBuffer {
         if (entries.size() > size) {
             entries = entries.take(renumber(ownCodes));
         }
-        return new BytesVector(entries.data(), entries.offsets(), ownCodes, ownNulls);
+        return entries.withCodes(ownCodes, ownNulls);
     }
 
     /** Numbers the codes in the order of their first rows, and returns the former ones. */

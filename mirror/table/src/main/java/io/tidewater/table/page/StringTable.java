@@ -135,7 +135,7 @@ public final class StringTable {
         BytesVector known = snapshot;
         if (known == null || known.size() < count) {
             Storage now = storage;
-            known = new BytesVector(now.data, Arrays.copyOf(now.offsets, count + 1), null, null);
+            known = new BytesVector(now.data, Arrays.copyOf(now.offsets, count + 1), null, null, this);
             snapshot = known;
         }
         return known;

@@ -10,9 +10,21 @@ import org.jspecify.annotations.Nullable;
  * A column of byte strings. Entry {@code e} is {@code data[offsets[e]..offsets[e + 1])}. Without {@code codes}, row
  * {@code r} holds entry {@code r}. With them the entries are a dictionary, which may have repeats and unused entries,
  * and the row holds entry {@code codes[r]}. A NULL row points at some valid entry.
+ *
+ * @param codebook if given, no two entries are equal, and an entry is the same in all vectors that have this object
  */
-public record BytesVector(byte[] data, int[] offsets, int @Nullable [] codes, long @Nullable [] nulls)
+public record BytesVector(
+        byte[] data, int[] offsets, int @Nullable [] codes, long @Nullable [] nulls, @Nullable Object codebook)
         implements ColumnVector {
+
+    public BytesVector(byte[] data, int[] offsets, int @Nullable [] codes, long @Nullable [] nulls) {
+        this(data, offsets, codes, nulls, null);
+    }
+
+    /** Rows that hold these of its entries. */
+    public BytesVector withCodes(int[] entries, long @Nullable [] newNulls) {
+        return new BytesVector(data, offsets, entries, newNulls, codebook);
+    }
 
     public static BytesVector of(String... texts) {
         Builder builder = new Builder(texts.length);
@@ -87,7 +99,7 @@ public record BytesVector(byte[] data, int[] offsets, int @Nullable [] codes, lo
                 entries[i] = codes[rows[i]];
             }
             if (entryCount() <= rows.length) {
-                return new BytesVector(data, offsets, entries, Bits.take(nulls, rows));
+                return withCodes(entries, Bits.take(nulls, rows));
             }
         }
         return copyEntries(entries, Bits.take(nulls, rows));
@@ -123,7 +135,7 @@ public record BytesVector(byte[] data, int[] offsets, int @Nullable [] codes, lo
         long[] newNulls = Bits.slice(nulls, from, to);
         return codes == null
                 ? new BytesVector(data, Arrays.copyOfRange(offsets, from, to + 1), null, newNulls)
-                : new BytesVector(data, offsets, Arrays.copyOfRange(codes, from, to), newNulls);
+                : withCodes(Arrays.copyOfRange(codes, from, to), newNulls);
     }
 
     @Override
