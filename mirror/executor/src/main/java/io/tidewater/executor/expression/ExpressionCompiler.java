@@ -107,7 +107,7 @@ public final class ExpressionCompiler {
             return switch (part) {
                 case Slot slot -> {
                     int column = layout.applyAsInt(slot);
-                    yield (rows, _) -> rows.column(column);
+                    yield (rows, _) -> rows.columnOrUniform(column);
                 }
                 case Expr.Element _ -> EachElement.ELEMENT;
                 case Expr.Each(Expr array, Expr body) ->

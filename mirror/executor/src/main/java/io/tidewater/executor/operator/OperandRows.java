@@ -33,6 +33,12 @@ final class OperandRows implements Rows {
 
     @Override
     public Vector column(int index) {
+        Vector values = columnOrUniform(index);
+        return values.size() == size() ? values : values.repeat(0, size());
+    }
+
+    @Override
+    public Vector columnOrUniform(int index) {
         Operand operand = run.operand(index);
         if (!(operand instanceof SubqueryValue)) {
             return operand.read(rows, run);
@@ -52,7 +58,7 @@ final class OperandRows implements Rows {
             return own;
         }
         Vector earlier = parent.computed(subquery);
-        return earlier == null ? null : earlier.take(choice);
+        return earlier == null || (earlier.size() == 1 && choice.length > 0) ? earlier : earlier.take(choice);
     }
 
     @Override

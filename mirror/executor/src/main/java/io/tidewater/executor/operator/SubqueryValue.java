@@ -19,7 +19,7 @@ import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** A subquery in an expression, computed for the rows that come to it. */
+/** A subquery in an expression, computed for the rows that come to it. A scalar one that is the same for all gives one value. */
 final class SubqueryValue implements Operand {
     private final Expr.Subquery.Form form;
     private final Comparison comparison;
@@ -70,7 +70,8 @@ final class SubqueryValue implements Operand {
             }
             only[owners[row]] = row;
         }
-        return found.rows().column(value).takeOrNull(only).take(found.ownerOfRows());
+        Vector values = found.rows().column(value).takeOrNull(only);
+        return only.length == 1 ? values : values.take(found.ownerOfRows());
     }
 
     private static Vector exists(Owned found) {

@@ -6,6 +6,11 @@ public interface Rows {
 
     Vector column(int index);
 
+    /** The same, or one value that stands for all rows. */
+    default Vector columnOrUniform(int index) {
+        return column(index);
+    }
+
     /** These rows, in this order. It may keep the array. */
     Rows take(int[] rows);
 
