@@ -24,6 +24,10 @@ public final class Work {
     /** The budget is shared, so it is asked for no less at a time. */
     private static final long GRAIN_BYTES = 64 << 10;
 
+    /** Asking it takes microseconds, so this is the grain while it is mostly free. */
+    private static final long ROOMY_GRAIN_BYTES = 1 << 20;
+
+    private static final int ROOMY_GRAINS = 64;
     private static final int SPARE_FRAMES = 1000;
     private static final long STEPS_BETWEEN_CHECKS = 1 << 13;
     private static final ScopedValue<Work> CURRENT = ScopedValue.newInstance();
@@ -193,6 +197,7 @@ public final class Work {
             return () -> {};
         }
         Work work = CURRENT.get();
+        work.giveBackSpare(GRAIN_BYTES);
         var kept = new AtomicLong(work.taken);
         work.taken = 0;
         work.held = 0;
@@ -212,11 +217,16 @@ public final class Work {
         return frames == 0 ? 0 : proveStack(frames - 1) + 1;
     }
 
+    private static long grainBytes() {
+        long limit = MemoryAccount.STATEMENTS.limitBytes();
+        return MemoryAccount.STATEMENTS.usedBytes() + ROOMY_GRAINS * ROOMY_GRAIN_BYTES < limit / 2 ? ROOMY_GRAIN_BYTES : GRAIN_BYTES;
+    }
+
     private void add(long bytes) {
         long wanted = LongMath.saturatedAdd(held, bytes);
         if (wanted - FREE_BYTES > taken) {
             var _ = proveStack(SPARE_FRAMES);
-            long more = Math.max(wanted - FREE_BYTES - taken, Math.max(GRAIN_BYTES, spareBytes / 4));
+            long more = Math.max(wanted - FREE_BYTES - taken, Math.max(grainBytes(), spareBytes / 4));
             if (!(optional ? MemoryAccount.STATEMENTS.trySpare(more) : MemoryAccount.STATEMENTS.tryTake(more))) {
                 end(new MemoryAccount.Exhausted());
                 return;
@@ -228,8 +238,14 @@ public final class Work {
 
     private void shrinkTo(long bytes) {
         held = Math.clamp(bytes, 0, held);
+        if (taken > spareBytes) {
+            giveBackSpare(Math.max(spareBytes, 2 * (grainBytes() - GRAIN_BYTES)));
+        }
+    }
+
+    private void giveBackSpare(long ifOverBytes) {
         long spare = taken - Math.max(0, held - FREE_BYTES);
-        if (spare > spareBytes) {
+        if (spare > ifOverBytes) {
             var _ = proveStack(SPARE_FRAMES);
             MemoryAccount.STATEMENTS.giveBack(spare);
             taken -= spare;
