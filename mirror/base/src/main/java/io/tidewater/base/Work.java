@@ -219,7 +219,9 @@ public final class Work {
 
     private static long grainBytes() {
         long limit = MemoryAccount.STATEMENTS.limitBytes();
-        return MemoryAccount.STATEMENTS.usedBytes() + ROOMY_GRAINS * ROOMY_GRAIN_BYTES < limit / 2 ? ROOMY_GRAIN_BYTES : GRAIN_BYTES;
+        return MemoryAccount.STATEMENTS.usedBytes() + ROOMY_GRAINS * ROOMY_GRAIN_BYTES < limit / 2
+                ? ROOMY_GRAIN_BYTES
+                : GRAIN_BYTES;
     }
 
     private void add(long bytes) {

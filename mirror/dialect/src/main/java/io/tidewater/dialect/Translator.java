@@ -254,7 +254,10 @@ public final class Translator {
             known.put(parameter, value);
             values.add(value == null ? null : Carriers.write(value, parameter.type()));
         }
-        return new Binding(
-                values, hints.stream().map(scan -> scan.bind(evaluator)).toList(), evaluator.knowing(known));
+        List<Binding.ScanBounds> bounds = new ArrayList<>(hints.size());
+        for (ScanHints scan : hints) {
+            bounds.add(scan.bind(evaluator));
+        }
+        return new Binding(values, bounds, evaluator.knowing(known));
     }
 }

@@ -504,7 +504,9 @@ final class SelectAnalyzer {
         Expr whole = count.type().kind().isNumber()
                 ? Casts.explicit(functions, count, SqlType.INT8)
                 : Coercion.require(functions, count, SqlType.INT8, clause);
-        return functions.call("#row_count", whole, Expr.text(ifNegative.code()), Expr.text(clause));
+        return whole.constant() instanceof Long rows && rows >= 0
+                ? whole
+                : functions.call("#row_count", whole, Expr.text(ifNegative.code()), Expr.text(clause));
     }
 
     private Stream<Expr> needed() {

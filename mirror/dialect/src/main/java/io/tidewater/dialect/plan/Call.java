@@ -18,18 +18,27 @@ public final class Call implements Expr {
     private final int size;
     private final int hash;
     private final boolean knownEarly;
+    private final boolean hasSubquery;
 
     private Call(Operation operation, SqlType type, List<Expr> arguments) {
         this.operation = operation;
         this.arguments = List.copyOf(arguments);
         this.type = type;
-        this.size = (int) Math.min(
-                MAX_SIZE + 1, 1 + arguments.stream().mapToLong(Call::size).sum());
+        long nodes = 1;
+        boolean early = operation.canCompute();
+        boolean nested = false;
+        for (Expr argument : this.arguments) {
+            nodes += size(argument);
+            early = early && argument.isKnownEarly();
+            nested = nested || argument.hasSubquery();
+        }
+        this.size = (int) Math.min(MAX_SIZE + 1, nodes);
         if (size > MAX_SIZE) {
             throw new PgException(SqlState.STATEMENT_TOO_COMPLEX, "an expression is too large");
         }
         this.hash = Objects.hash(operation.name(), arguments);
-        this.knownEarly = operation.canCompute() && arguments.stream().allMatch(Expr::isKnownEarly);
+        this.knownEarly = early;
+        this.hasSubquery = nested;
     }
 
     /** The call, or its value if that is constant. */
@@ -43,9 +52,14 @@ public final class Call implements Expr {
 
     /** How many nodes the expression has when it is written out. */
     public static long size(Expr expression) {
-        return expression instanceof Call call
-                ? call.size
-                : 1 + expression.children().stream().mapToLong(Call::size).sum();
+        if (expression instanceof Call call) {
+            return call.size;
+        }
+        long nodes = 1;
+        for (Expr child : expression.children()) {
+            nodes += size(child);
+        }
+        return nodes;
     }
 
     public Operation operation() {
@@ -70,7 +84,11 @@ public final class Call implements Expr {
 
     @Override
     public Expr map(UnaryOperator<Expr> change) {
-        return new Call(operation, type, arguments.stream().map(change).toList());
+        Expr[] changed = new Expr[arguments.size()];
+        for (int i = 0; i < changed.length; i++) {
+            changed[i] = change.apply(arguments.get(i));
+        }
+        return new Call(operation, type, List.of(changed));
     }
 
     @Override
@@ -81,6 +99,11 @@ public final class Call implements Expr {
     @Override
     public boolean isKnownEarly() {
         return knownEarly;
+    }
+
+    @Override
+    public boolean hasSubquery() {
+        return hasSubquery;
     }
 
     @Override

@@ -1,8 +1,10 @@
 package io.tidewater.dialect.plan;
 
+import com.google.common.collect.Maps;
 import io.tidewater.dialect.type.SqlType;
 import io.tidewater.dialect.value.ValueOrder;
-import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.IntPredicate;
 
@@ -14,6 +16,8 @@ public enum Comparison {
     AT_MOST("<=", order -> order <= 0),
     GREATER(">", order -> order > 0),
     AT_LEAST(">=", order -> order >= 0);
+
+    private static final Map<String, Comparison> BY_SYMBOL = Maps.uniqueIndex(List.of(values()), Comparison::symbol);
 
     private final String symbol;
 
@@ -31,16 +35,14 @@ public enum Comparison {
     }
 
     public static Optional<Comparison> of(String symbol) {
-        return Arrays.stream(values())
-                .filter(each -> each.symbol.equals(symbol))
-                .findFirst();
+        return Optional.ofNullable(BY_SYMBOL.get(symbol));
     }
 
     /** The comparison that an expression makes at its top. */
     public static Optional<Comparison> of(Expr expression) {
-        return Arrays.stream(values())
-                .filter(each -> expression.isCallOf(each.operation))
-                .findFirst();
+        return expression instanceof Call call
+                ? of(call.operation().name()).filter(found -> call.isCallOf(found.operation))
+                : Optional.empty();
     }
 
     public Operation operation() {

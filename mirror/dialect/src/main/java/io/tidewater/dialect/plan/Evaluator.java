@@ -192,8 +192,10 @@ public final class Evaluator {
     }
 
     public List<@Nullable Object> values(List<Expr> expressions) {
-        List<@Nullable Object> values = new ArrayList<>();
-        expressions.forEach(expression -> values.add(value(expression)));
+        List<@Nullable Object> values = new ArrayList<>(expressions.size());
+        for (int i = 0; i < expressions.size(); i++) {
+            values.add(value(expressions.get(i)));
+        }
         return values;
     }
 

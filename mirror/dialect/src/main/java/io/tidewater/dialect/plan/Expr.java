@@ -38,9 +38,16 @@ public sealed interface Expr
 
     /** This expression and all below it, parents first. */
     default List<Expr> parts() {
-        List<Expr> parts = new ArrayList<>(List.of(this));
+        if (children().isEmpty()) {
+            return List.of(this);
+        }
+        List<Expr> parts = new ArrayList<>();
+        parts.add(this);
         for (int i = 0; i < parts.size(); i++) {
-            parts.addAll(parts.get(i).children());
+            List<Expr> children = parts.get(i).children();
+            if (!children.isEmpty()) {
+                parts.addAll(children);
+            }
         }
         return parts;
     }
@@ -54,7 +61,20 @@ public sealed interface Expr
     }
 
     default boolean contains(Predicate<Expr> test) {
-        return test.test(this) || children().stream().anyMatch(child -> child.contains(test));
+        if (test.test(this)) {
+            return true;
+        }
+        List<Expr> children = children();
+        for (int i = 0; i < children.size(); i++) {
+            if (children.get(i).contains(test)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    default boolean hasSubquery() {
+        return contains(Subquery.class::isInstance);
     }
 
     /** Whether Java can compute it before the query runs. */

@@ -1,5 +1,6 @@
 package io.tidewater.dialect.plan;
 
+import com.google.common.collect.Iterables;
 import io.tidewater.base.Work;
 import io.tidewater.dialect.Relation;
 import io.tidewater.dialect.syntax.Query;
@@ -13,7 +14,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
@@ -35,8 +35,14 @@ public sealed interface Plan {
     default void walk(Consumer<Plan> visitor) {
         Work.step(Footprint.OBJECT);
         visitor.accept(this);
-        inputs().forEach(input -> input.walk(visitor));
-        expressions().stream()
+        for (Plan input : inputs()) {
+            input.walk(visitor);
+        }
+        List<Expr> values = expressions();
+        if (!Iterables.any(values, Expr::hasSubquery)) {
+            return;
+        }
+        values.stream()
                 .flatMap(expression -> expression.parts().stream())
                 .filter(Expr.Subquery.class::isInstance)
                 .map(part -> ((Expr.Subquery) part).query())
@@ -187,13 +193,11 @@ public sealed interface Plan {
     record Grouping(
             Plan from, List<Expr> where, List<Projection> keys, List<List<Slot>> sets, List<Projection> aggregates)
             implements Plan {
-        private Stream<Projection> outputs() {
-            return Stream.concat(keys.stream(), aggregates.stream());
-        }
-
         @Override
         public List<Slot> slots() {
-            return outputs().map(Projection::slot).toList();
+            return Stream.concat(keys.stream(), aggregates.stream())
+                    .map(Projection::slot)
+                    .toList();
         }
 
         @Override
@@ -203,8 +207,10 @@ public sealed interface Plan {
 
         @Override
         public List<Expr> expressions() {
-            return Stream.concat(where.stream(), outputs().map(Projection::value))
-                    .toList();
+            List<Expr> all = new ArrayList<>(where);
+            keys.forEach(key -> all.add(key.value()));
+            aggregates.forEach(call -> all.add(call.value()));
+            return all;
         }
     }
 
@@ -276,20 +282,21 @@ public sealed interface Plan {
 
         @Override
         public List<Plan> inputs() {
-            return Stream.concat(with.stream().map(CommonTable::plan), Stream.of(from))
-                    .toList();
+            return with.isEmpty()
+                    ? List.of(from)
+                    : Stream.concat(with.stream().map(CommonTable::plan), Stream.of(from))
+                            .toList();
         }
 
         @Override
         public List<Expr> expressions() {
-            return Stream.of(
-                            where.stream(),
-                            outputs.stream().map(Projection::value),
-                            arrangement.distinctOn().stream(),
-                            arrangement.order().stream().map(SortKey::value),
-                            Stream.of(arrangement.limit(), arrangement.offset()))
-                    .flatMap(Function.identity())
-                    .toList();
+            List<Expr> all = new ArrayList<>(where);
+            outputs.forEach(output -> all.add(output.value()));
+            all.addAll(arrangement.distinctOn());
+            arrangement.order().forEach(key -> all.add(key.value()));
+            all.add(arrangement.limit());
+            all.add(arrangement.offset());
+            return all;
         }
     }
 

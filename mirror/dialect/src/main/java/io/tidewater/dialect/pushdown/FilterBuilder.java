@@ -7,8 +7,10 @@ import io.tidewater.dialect.plan.Slot;
 import io.tidewater.pgsql.PgException;
 import io.tidewater.table.filter.Filter;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -70,11 +72,17 @@ final class FilterBuilder {
     }
 
     static Filter all(List<Filter> terms) {
-        List<Filter> kept = terms.stream()
-                .flatMap(term -> term instanceof Filter.And and ? and.terms().stream() : Stream.of(term))
-                .distinct()
-                .toList();
-        return kept.contains(Filter.FALSE) ? Filter.FALSE : kept.size() == 1 ? kept.getFirst() : new Filter.And(kept);
+        Set<Filter> kept = new LinkedHashSet<>();
+        for (Filter term : terms) {
+            if (term instanceof Filter.And and) {
+                kept.addAll(and.terms());
+            } else {
+                kept.add(term);
+            }
+        }
+        return kept.contains(Filter.FALSE)
+                ? Filter.FALSE
+                : kept.size() == 1 ? kept.iterator().next() : new Filter.And(List.copyOf(kept));
     }
 
     private static Filter any(List<Filter> terms) {

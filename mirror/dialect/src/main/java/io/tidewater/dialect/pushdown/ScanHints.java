@@ -68,10 +68,12 @@ public final class ScanHints {
 
     public Binding.ScanBounds bind(Evaluator evaluator) {
         var builder = new FilterBuilder(evaluator);
-        Filter filter = FilterBuilder.all(entries.stream()
-                .map(entry -> builder.build(
-                        entry.condition, slot -> scan.column(entry.subject != null ? entry.subject : slot)))
-                .toList());
+        List<Filter> terms = new ArrayList<>(entries.size());
+        for (Entry entry : entries) {
+            terms.add(
+                    builder.build(entry.condition, slot -> scan.column(entry.subject != null ? entry.subject : slot)));
+        }
+        Filter filter = FilterBuilder.all(terms);
         TopN exact = builder.isExact() ? topN(limit, evaluator) : null;
         return new Binding.ScanBounds(filter, exact, exact == null ? listing(evaluator) : null);
     }

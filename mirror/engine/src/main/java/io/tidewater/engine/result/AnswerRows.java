@@ -135,14 +135,13 @@ public final class AnswerRows implements Result.Rows {
             if (batch == null) {
                 return false;
             }
+            batchBytes = 0;
             for (int i = 0; i < columns.length; i++) {
                 columns[i] = batch.columns().get(i);
+                batchBytes += columns[i].retainedBytes();
             }
             earlierRows += size;
             size = batch.size();
-            batchBytes = batch.columns().stream()
-                    .mapToLong(ColumnVector::retainedBytes)
-                    .sum();
             row = 0;
         }
         return true;

@@ -160,6 +160,7 @@ final class CodeNumbering implements ColumnNumbering {
 
     @Override
     public long retainedBytes() {
-        return Integer.BYTES * ((long) places.length + placeOf.length) + (spelled == null ? 0 : spelled.retainedBytes());
+        return Integer.BYTES * ((long) places.length + placeOf.length)
+                + (spelled == null ? 0 : spelled.retainedBytes());
     }
 }

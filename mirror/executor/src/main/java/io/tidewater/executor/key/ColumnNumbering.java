@@ -14,7 +14,8 @@ sealed interface ColumnNumbering permits NumberNumbering, CodeNumbering, BytesNu
     static ColumnNumbering of(Representation representation, Density density, boolean isProbed) {
         return switch (representation) {
             case INTEGER, BOOLEAN, DATE, FLOAT, DECIMAL -> new NumberNumbering(representation, density);
-            case TEXT, UUID, BYTEA -> isProbed ? new BytesNumbering(representation, density) : new CodeNumbering(representation, density);
+            case TEXT, UUID, BYTEA ->
+                isProbed ? new BytesNumbering(representation, density) : new CodeNumbering(representation, density);
             case BOXED -> new ValueNumbering(representation);
         };
     }

@@ -48,7 +48,8 @@ public final class KeyTable {
             pairs = new PairNumbering[keys.size() - 1];
             int each = keys.size() == 1 ? expectedKeys : 0;
             Arrays.setAll(
-                    columns, i -> ColumnNumbering.of(keys.get(i).representation(), new Density(each, lookups), isProbed));
+                    columns,
+                    i -> ColumnNumbering.of(keys.get(i).representation(), new Density(each, lookups), isProbed));
             Arrays.setAll(
                     pairs, i -> new PairNumbering(new Density(i == pairs.length - 1 ? expectedKeys : 0, lookups)));
         }

@@ -1,6 +1,7 @@
 package io.tidewater.executor.vector;
 
 import static java.util.Objects.requireNonNull;
+
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,7 +40,8 @@ final class CodedAppender extends Appender {
     @Override
     public void addAll(Vector from) {
         var strings = (ByteValues) from;
-        if (strings.codebook() != null && (book == null ? size == 0 : strings.codebook().equals(book.codebook()))) {
+        if (strings.codebook() != null
+                && (book == null ? size == 0 : strings.codebook().equals(book.codebook()))) {
             book = book == null || strings.entryCount() > book.entryCount() ? strings : book;
             markNulls(from);
             System.arraycopy(requireNonNull(strings.codes()), 0, codesFor(from.size), size, from.size);

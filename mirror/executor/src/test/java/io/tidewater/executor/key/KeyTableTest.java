@@ -1,13 +1,5 @@
 package io.tidewater.executor.key;
 
-import io.tidewater.executor.vector.StoredColumns;
-import io.tidewater.executor.vector.Representation;
-import io.tidewater.executor.vector.Loans;
-import io.tidewater.executor.vector.Appender;
-import io.tidewater.table.vector.BytesVector;
-import io.tidewater.table.vector.Bits;
-import io.tidewater.table.page.StringTable;
-import java.util.Arrays;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -15,11 +7,19 @@ import com.google.common.collect.Lists;
 import com.google.common.collect.Multimaps;
 import com.google.common.primitives.Longs;
 import io.tidewater.dialect.type.SqlType;
+import io.tidewater.executor.vector.Appender;
+import io.tidewater.executor.vector.Loans;
+import io.tidewater.executor.vector.Representation;
+import io.tidewater.executor.vector.StoredColumns;
 import io.tidewater.executor.vector.Vector;
 import io.tidewater.scan.page.JoinKeys;
+import io.tidewater.table.page.StringTable;
+import io.tidewater.table.vector.Bits;
+import io.tidewater.table.vector.BytesVector;
 import io.tidewater.table.vector.LongVector;
 import java.math.BigDecimal;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -109,7 +109,10 @@ class KeyTableTest {
             boolean strays = seed % 2 == 1 && block > seed % 11 && random.nextBoolean();
             StringTable own = strays ? new StringTable(1 << 16, 1 << 20) : codebook;
             int[] codes = random.ints(1 + random.nextInt(1500), 0, spread + block)
-                    .mapToObj(value -> "x".repeat(value % 20).concat(Integer.toString(value)).getBytes(UTF_8))
+                    .mapToObj(value -> "x"
+                            .repeat(value % 20)
+                            .concat(Integer.toString(value))
+                            .getBytes(UTF_8))
                     .mapToInt(text -> own.intern(text, 0, text.length))
                     .toArray();
             long[] nulls = random.nextInt(4) == 0 ? Bits.allocate(codes.length) : null;
@@ -137,9 +140,13 @@ class KeyTableTest {
             assertThat(rows(List.of(table.column(0))).mapToInt(model::get).toArray())
                     .isEqualTo(IntStream.range(0, model.size()).toArray());
             assertThat(table.finder().find(List.of(blocks.getFirst())))
-                    .isEqualTo(rows(List.of(blocks.getFirst())).mapToInt(model::get).toArray());
+                    .isEqualTo(rows(List.of(blocks.getFirst()))
+                            .mapToInt(model::get)
+                            .toArray());
             assertThat(rows(List.of(copy.vector())).toList())
-                    .isEqualTo(blocks.stream().flatMap(block -> rows(List.of(block))).toList());
+                    .isEqualTo(blocks.stream()
+                            .flatMap(block -> rows(List.of(block)))
+                            .toList());
         }
     }
 

@@ -11,6 +11,7 @@ import io.tidewater.pgsql.type.RowWriter;
 import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
 import java.time.ZoneId;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -28,7 +29,8 @@ public abstract class RowEncoder implements RowWriter {
     private int cellStart;
 
     protected RowEncoder(List<Field> fields, boolean[] binary, ZoneId zone, Buffer out) {
-        this.types = fields.stream().map(Field::type).toArray(DataType[]::new);
+        this.types = new DataType[fields.size()];
+        Arrays.setAll(types, i -> fields.get(i).type());
         this.fields = fields;
         this.binary = binary;
         this.zone = zone.normalized();

@@ -43,11 +43,13 @@ sealed interface Prepared {
             this.statement = statement;
             List<PgType> used = statement.parameterTypes();
             // A client may declare parameters that the statement does not use.
-            parameterTypes = IntStream.range(0, Math.max(used.size(), declaredTypes.size()))
-                    .mapToObj(i -> i >= used.size() || VoidArguments.isVoid(declaredTypes, i)
-                            ? declaredTypes.get(i)
-                            : used.get(i))
-                    .toList();
+            parameterTypes = declaredTypes.isEmpty()
+                    ? used
+                    : IntStream.range(0, Math.max(used.size(), declaredTypes.size()))
+                            .mapToObj(i -> i >= used.size() || VoidArguments.isVoid(declaredTypes, i)
+                                    ? declaredTypes.get(i)
+                                    : used.get(i))
+                            .toList();
             fields = statement.fields();
         }
 

@@ -33,7 +33,9 @@ final class StatementCosts {
             Caffeine.newBuilder().executor(Runnable::run).maximumSize(MAX_FORMS).build();
 
     void add(Key key, Cost cost) {
-        AtomicReference<Cost> earlier = costs.asMap().putIfAbsent(key, new AtomicReference<>(cost));
+        AtomicReference<Cost> known = costs.getIfPresent(key);
+        AtomicReference<Cost> earlier =
+                known != null ? known : costs.asMap().putIfAbsent(key, new AtomicReference<>(cost));
         if (earlier != null) {
             earlier.accumulateAndGet(cost, Cost::plus);
         }

@@ -251,7 +251,7 @@ public final class BoundQuery {
     }
 
     public boolean readsFeed() {
-        return requests.stream().anyMatch(ScanRequest::feed);
+        return plan.readsFeed();
     }
 
     /** Whether a shape or another node could answer it. They know no own table, and no position that only the tables' histories reach. */
@@ -345,7 +345,9 @@ public final class BoundQuery {
                 ? Map.of()
                 : SystemScans.rows(all, scan -> plan.requestIndex(scan.index()) < 0, binding, scope::rowsOf);
         scansArePlanned = true;
-        return all.stream().map(scan -> scanFor(scan, mirrored, system)).toList();
+        return system.isEmpty()
+                ? mirrored
+                : all.stream().map(scan -> scanFor(scan, mirrored, system)).toList();
     }
 
     private Scan scanFor(ScanPlan scan, List<Scan> mirrored, Map<Integer, SystemRows> system) {

@@ -28,6 +28,7 @@ import io.tidewater.query.view.StoredTable;
 import io.tidewater.scan.Cancellation;
 import io.tidewater.scan.ScanRequest;
 import io.tidewater.table.access.Rights;
+import io.tidewater.table.filter.Filter;
 import io.tidewater.table.filter.SemiJoin;
 import io.tidewater.table.schema.TableSchema;
 import java.time.Duration;
@@ -37,6 +38,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -73,6 +75,10 @@ public final class QueryPlan {
     private final List<Integer> mirroredScans = new ArrayList<>();
 
     private final List<Mirrored> mirrored = new ArrayList<>();
+    private final List<ScanRequest> unbound;
+    private final boolean hasNoVaryingPart;
+    private final boolean readsFeed;
+    private final boolean readsOwnView;
     private final List<StoredTable> ownTables;
     private final List<Function<Rights, Optional<PgException>>> rules;
 
@@ -104,6 +110,10 @@ public final class QueryPlan {
                 mirrored.add(table);
             }
         }
+        unbound = IntStream.range(0, mirrored.size()).mapToObj(this::unbound).toList();
+        hasNoVaryingPart = !translation.isVolatile() && Iterables.all(mirrored, Mirrored::isTable);
+        readsFeed = Iterables.any(unbound, ScanRequest::feed);
+        readsOwnView = Iterables.any(translation.guarded(), Relation.OwnView.class::isInstance);
         ownTables = Stream.concat(translation.scans().stream().map(ScanPlan::table), translation.guarded().stream())
                 .flatMap(relation -> namespace.own().table(relation).stream())
                 .distinct()
@@ -260,7 +270,7 @@ public final class QueryPlan {
     }
 
     public boolean readsLastingTable() {
-        return !Iterables.all(ownTables, StoredTable::isTemporary);
+        return readsOwnTable() && !Iterables.all(ownTables, StoredTable::isTemporary);
     }
 
     public List<StoredTable> ownTables() {
@@ -277,7 +287,7 @@ public final class QueryPlan {
     }
 
     public boolean readsOwnView() {
-        return Iterables.any(translation.guarded(), Relation.OwnView.class::isInstance);
+        return readsOwnView;
     }
 
     public boolean listsViews() {
@@ -308,19 +318,19 @@ public final class QueryPlan {
 
     /** Whether the position and the binding decide the answer. A feed also loses its oldest rows with time. */
     public boolean isRepeatable() {
-        return mirrored.size() == translation.scans().size() && hasNoVaryingPart();
+        return mirrored.size() == translation.scans().size() && hasNoVaryingPart;
     }
 
     /** The same for one reader, whose rights also decide what it learns of the source's roles. */
     boolean isRepeatableForReader() {
-        return hasNoVaryingPart()
+        return hasNoVaryingPart
                 && translation.scans().stream()
                         .allMatch(scan -> requestIndex(scan.index()) >= 0
                                 || SOURCE_ROLES.contains(scan.table().name()));
     }
 
-    private boolean hasNoVaryingPart() {
-        return !translation.isVolatile() && mirrored.stream().allMatch(Mirrored::isTable);
+    boolean readsFeed() {
+        return readsFeed;
     }
 
     /** Whether running it twice costs little and changes nothing, going by its last run in any session. */
@@ -344,24 +354,35 @@ public final class QueryPlan {
     }
 
     List<ScanRequest> requests(Binding binding) {
-        List<ScanRequest> requests = new ArrayList<>();
-        for (int i = 0; i < mirrored.size(); i++) {
-            ScanPlan scan = translation.scans().get(mirroredScans.get(i));
-            Binding.ScanBounds bounds = binding.scans().get(scan.index());
+        List<ScanRequest> requests = new ArrayList<>(unbound.size());
+        for (ScanRequest each : unbound) {
+            Binding.ScanBounds bounds = binding.scans().get(mirroredScans.get(requests.size()));
             requests.add(new ScanRequest(
-                    mirrored.get(i).schema().id(),
-                    mirrored.get(i).kind(),
-                    scan.outputs().stream().map(output -> output.column().id()).toList(),
+                    each.tableId(),
+                    each.kind(),
+                    each.columnIds(),
                     bounds.filter(),
                     bounds.topN(),
-                    scan.semiJoins().stream()
-                            .map(join ->
-                                    new SemiJoin(join.columnId(), requestIndex(join.otherScan()), join.otherColumnId()))
-                            .filter(join -> join.otherScan() >= 0)
-                            .toList(),
-                    ScanRequest.Use.UNKNOWN));
+                    each.semiJoins(),
+                    each.use()));
         }
         return requests;
+    }
+
+    private ScanRequest unbound(int request) {
+        ScanPlan scan = translation.scans().get(mirroredScans.get(request));
+        return new ScanRequest(
+                mirrored.get(request).schema().id(),
+                mirrored.get(request).kind(),
+                scan.outputs().stream().map(output -> output.column().id()).toList(),
+                Filter.TRUE,
+                null,
+                scan.semiJoins().stream()
+                        .map(join ->
+                                new SemiJoin(join.columnId(), requestIndex(join.otherScan()), join.otherColumnId()))
+                        .filter(join -> join.otherScan() >= 0)
+                        .toList(),
+                ScanRequest.Use.UNKNOWN);
     }
 
     /** Its {@link #requests}, with what one run does with their rows. */

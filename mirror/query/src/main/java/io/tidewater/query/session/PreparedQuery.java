@@ -92,9 +92,11 @@ public final class PreparedQuery {
 
     /** With 0 for a type that is to be inferred. */
     public static List<Integer> oids(List<PgType> declaredTypes) {
-        return declaredTypes.stream()
-                .map(type -> type == PgType.UNKNOWN ? 0 : type.oid())
-                .toList();
+        return declaredTypes.isEmpty()
+                ? List.of()
+                : declaredTypes.stream()
+                        .map(type -> type == PgType.UNKNOWN ? 0 : type.oid())
+                        .toList();
     }
 
     /** The types to translate it with. */

@@ -186,7 +186,9 @@ public final class SessionReads {
         return pinned != null
                 ? Optional.of(pinned.snapshot())
                 : mirror.latest(database)
-                        .filter(latest -> ownWrite().stream().allMatch(write -> write.isSurelyIn(latest)));
+                        .filter(latest -> ownWrite()
+                                .map(write -> write.isSurelyIn(latest))
+                                .orElse(true));
     }
 
     private Optional<Snapshot> past() {

@@ -22,13 +22,21 @@ record Divisible(
     private static final String RELEASE =
             String.valueOf(Divisible.class.getPackage().getImplementationVersion());
 
+    /** Without the work of looking for them. */
+    static boolean mayBe(QueryPlan plan) {
+        return plan.isRepeatable()
+                && !plan.readsOwnTable()
+                && plan.compiled()
+                        .filter(java -> !java.foldingSteps().isEmpty())
+                        .isPresent();
+    }
+
     /** Empty if it has none. */
     static Optional<Divisible> of(QueryPlan plan) {
-        CompiledQuery compiled =
-                plan.isRepeatable() && !plan.readsOwnTable() ? plan.compiled().orElse(null) : null;
-        if (compiled == null || compiled.foldingSteps().isEmpty()) {
+        if (!mayBe(plan)) {
             return Optional.empty();
         }
+        CompiledQuery compiled = plan.compiled().orElseThrow();
         List<ScanPlan> scans = plan.translation().scans();
         List<Integer> keys = scans.stream()
                 .map(scan -> plan.tableOfRequest(scan.index()).keyColumnIds().getFirst())

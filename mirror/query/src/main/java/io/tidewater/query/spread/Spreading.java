@@ -188,8 +188,7 @@ public final class Spreading {
     }
 
     private Optional<Choice> choose(BoundQuery query, boolean mayOpenScans, boolean withPeers) {
-        Divisible plan = plans.get(query.plan()).orElse(null);
-        if (plan == null || JavaRuns.compiled(query).isEmpty()) {
+        if (JavaRuns.compiled(query).isEmpty() || !Divisible.mayBe(query.plan())) {
             return Optional.empty();
         }
         try {
@@ -197,7 +196,10 @@ public final class Spreading {
                     .snapshot()
                     .sizes(query.requests(), query.running())
                     .orElse(null);
-            if (sizes == null || 2 * sizes.mostRows() < leastRows) {
+            Divisible plan = sizes == null || 2 * sizes.mostRows() < leastRows
+                    ? null
+                    : plans.get(query.plan()).orElse(null);
+            if (sizes == null || plan == null) {
                 return Optional.empty();
             }
             boolean isDoubted = leastRows > 0

@@ -14,8 +14,11 @@ import org.jspecify.annotations.Nullable;
  * @param codebook if given, no two entries are equal, and an entry is the same in all vectors that have this object
  */
 public record BytesVector(
-        byte[] data, int[] offsets, int @Nullable [] codes, long @Nullable [] nulls, @Nullable Object codebook)
-        implements ColumnVector {
+        byte[] data,
+        int[] offsets,
+        int @Nullable [] codes,
+        long @Nullable [] nulls,
+        @Nullable Object codebook) implements ColumnVector {
 
     public BytesVector(byte[] data, int[] offsets, int @Nullable [] codes, long @Nullable [] nulls) {
         this(data, offsets, codes, nulls, null);
