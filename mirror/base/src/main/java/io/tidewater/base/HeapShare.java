@@ -20,6 +20,8 @@ public enum HeapShare {
     ICEBERG_FOOTERS(0.5),
     REGULAR_EXPRESSIONS(1),
     WATCHED_PARAMETERS(1),
+    /** The pages and masks that queries share while they run together. */
+    RECENT_READS(1),
     SCRATCH_ARRAYS(0.4);
 
     private static final long HEAP_BYTES = Runtime.getRuntime().maxMemory();

@@ -49,6 +49,10 @@ final class Buffers {
     /** The chosen rows of a block. */
     final int[] rows = new int[Blocks.ROWS];
 
+    /** Those that are masked, if that is done for more than the chosen. */
+    final int[] maskedRows = new int[Blocks.ROWS];
+
+    final HiddenRows hidden = new HiddenRows();
     final int[] places = new int[Blocks.ROWS];
     final Stretches stretches = new Stretches();
     final int[] found = new int[Blocks.ROWS];

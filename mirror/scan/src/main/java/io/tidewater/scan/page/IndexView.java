@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * each is read once. Without a tail, the rest includes the pending segments.
  */
 public final class IndexView {
+    private final Object identity = new Object();
     private final TableParts parts;
     private final TableIndex index;
     private final TableCaches caches;
@@ -88,6 +89,11 @@ public final class IndexView {
     /** The labels of format 4 are not those of tenants. */
     boolean isVouchedFor(IndexRun run) {
         return run.packed() && index.strays().vouchesFor(run);
+    }
+
+    /** Stands for it, without keeping its tail alive. */
+    Object identity() {
+        return identity;
     }
 
     TableSchema schema() {

@@ -10,7 +10,7 @@ import io.tidewater.table.vector.ColumnVector;
 import java.util.Arrays;
 import java.util.List;
 
-/** Removes from a block the rows that changes after their own replace. It goes by keys alone, since a delete names no tenant. */
+/** Hides the rows of a block that changes after their own replace. It goes by keys alone, since a delete names no tenant. */
 final class Masks {
     /** Which rows of each key are wanted. */
     enum Rows {
@@ -23,53 +23,50 @@ final class Masks {
 
     private Masks() {}
 
-    /** Moves the wanted ones of {@link Buffers#rows} to the front, and returns their number. */
-    static int retain(Rows wanted, IndexView view, Block block, int count, Buffers buffers) {
+    /** Hides those of the first so many rows that are not wanted. */
+    static void hide(Rows wanted, IndexView view, Block block, int[] rows, int count, Buffers buffers, HiddenRows hidden) {
         TailWindow window = view.window();
         if (wanted == Rows.ORIGINAL && block.pieceOf(0) == TailWindow.OF_FILE) {
-            return count;
+            return;
         } else if (window == null) {
-            return view.parts().table().rewrites().isEmpty() ? count : retainBySegments(view, block, count, buffers);
+            if (!view.parts().table().rewrites().isEmpty()) {
+                hideBySegments(view, block, rows, count, buffers, hidden);
+            }
+            return;
+        } else if (wanted == Rows.REWRITTEN) {
+            hidden.setAll(true);
         }
-        int[] rows = buffers.rows;
-        int suspects = window.hasRewrites() ? findSuspects(wanted, view, window, block, count, buffers) : 0;
+        int suspects = window.hasRewrites() ? findSuspects(wanted, view, window, block, rows, count, buffers) : 0;
         if (suspects == 0) {
-            return wanted == Rows.REWRITTEN ? 0 : count;
+            return;
         }
         int[] suspected = buffers.otherRows;
         ColumnVector[] key = readKeys(view.keyColumns(), block, suspected, suspects, buffers);
-        int kept = 0;
         for (int i = 0; i < suspects; i++) {
             int piece = block.pieceOf(suspected[i]);
-            boolean stays =
-                    wanted == Rows.ORIGINAL ? window.isOriginal(key, i, piece) : !window.replaces(key, i, piece);
-            if (wanted == Rows.REWRITTEN && stays && window.hasPendingRewrite(key, i)) {
-                rows[kept++] = suspected[i];
-            } else if (wanted != Rows.REWRITTEN && !stays) {
-                Stretches.remove(rows, buffers.places[i]);
+            if (wanted == Rows.ORIGINAL ? !window.isOriginal(key, i, piece) : window.replaces(key, i, piece)) {
+                hidden.hide(suspected[i]);
+            } else if (wanted == Rows.REWRITTEN && window.hasPendingRewrite(key, i)) {
+                hidden.show(suspected[i]);
             }
         }
-        return wanted == Rows.REWRITTEN ? kept : Stretches.withoutRemoved(rows, buffers.places[0], count);
     }
 
-    /** Lists the rows whose first key column a rewrite may have, and their places among the chosen. */
+    /** Lists the rows whose first key column a rewrite may have. */
     private static int findSuspects(
-            Rows wanted, IndexView view, TailWindow window, Block block, int count, Buffers buffers) {
+            Rows wanted, IndexView view, TailWindow window, Block block, int[] rows, int count, Buffers buffers) {
         Stretches stretches = buffers.stretches;
-        stretches.byValue(block, view.keyColumns().getFirst(), count, buffers);
-        int[] starts = stretches.starts;
-
+        stretches.byValue(block, view.keyColumns().getFirst(), rows, count, buffers);
         int[] found = buffers.found;
         int suspects = 0;
         for (int i = 0, all = window.findRewritten(stretches.codes, stretches.size(), buffers.numbers, found);
                 i < all;
                 i++) {
-            int first = starts[found[i]];
-            int piece = wanted == Rows.LIVE ? block.pieceOf(buffers.rows[first]) : TailWindow.OF_FILE;
-            int end = window.mayReplace(stretches.codes[found[i]], piece) ? starts[found[i] + 1] : first;
-            for (int place = first; place < end; place++) {
-                buffers.places[suspects] = place;
-                buffers.otherRows[suspects++] = buffers.rows[place];
+            int first = stretches.starts[found[i]];
+            int piece = wanted == Rows.LIVE ? block.pieceOf(rows[first]) : TailWindow.OF_FILE;
+            if (window.mayReplace(stretches.codes[found[i]], piece)) {
+                System.arraycopy(rows, first, buffers.otherRows, suspects, stretches.length(found[i]));
+                suspects += stretches.length(found[i]);
             }
         }
         return suspects;
@@ -82,8 +79,7 @@ final class Masks {
         return key;
     }
 
-    private static int retainBySegments(IndexView view, Block block, int count, Buffers buffers) {
-        int[] rows = buffers.rows;
+    private static void hideBySegments(IndexView view, Block block, int[] rows, int count, Buffers buffers, HiddenRows hidden) {
         Keys keys = KeyEncoding.of(view.schema())
                 .keys(view.keyColumns().stream()
                         .map(column ->
@@ -92,8 +88,7 @@ final class Masks {
         int[] order = KeyOrder.sort(keys);
         Keys sorted = keys.take(order);
         for (Keys probes : view.files().rewritesOf(() -> sorted)) {
-            KeyIntersection.forEachMatch(sorted, probes, (row, _) -> Stretches.remove(rows, order[row]));
+            KeyIntersection.forEachMatch(sorted, probes, (row, _) -> hidden.hide(rows[order[row]]));
         }
-        return Stretches.withoutRemoved(rows, 0, count);
     }
 }

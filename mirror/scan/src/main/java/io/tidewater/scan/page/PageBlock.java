@@ -29,9 +29,9 @@ final class PageBlock implements Block {
         number = block;
     }
 
-    static int chooseAll(int count, int[] rows) {
-        System.arraycopy(ALL_ROWS, 0, rows, 0, count);
-        return count;
+    static int choose(int first, int end, int[] rows) {
+        System.arraycopy(ALL_ROWS, first, rows, 0, end - first);
+        return end - first;
     }
 
     /** Chooses the rows that have one of the labels, which ascend, and returns their number. */

@@ -7,31 +7,33 @@ import io.tidewater.table.vector.MaskSieve;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
-import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.jspecify.annotations.Nullable;
 
 /** The files that a run's entries name by their places, and their deletes, as one version has them. All its positions share this. */
 public final class RunFiles {
+    /** @param sieve of the stored and the recent ones together */
+    private record Deleted(Mask stored, Mask recent, MaskSieve sieve) {
+        boolean hidesAny(int first, int length) {
+            return stored.hidesAny(first, length) || recent.hidesAny(first, length);
+        }
+    }
+
     /** Absent where the version lacks the file, or the tail stands in for it. */
     private final Part.@Nullable Target[] files;
 
-    /** Each is set before its sieve. */
-    private final Mask[] stored;
-
-    /** Of each file's stored and recent deletes together. Each is set once. */
-    private final AtomicReferenceArray<MaskSieve> sieves;
+    /** Set without a lock, since two for one file are alike. */
+    private final @Nullable Deleted[] deleted;
 
     RunFiles(Part.@Nullable Target[] files) {
         this.files = files;
-        stored = new Mask[files.length];
-        sieves = new AtomicReferenceArray<>(files.length);
+        deleted = new Deleted[files.length];
     }
 
     void prepare(TableView view) {
         for (int place = 0; place < files.length; place++) {
             Part.Target file = files[place];
-            if (file != null && sieves.get(place) == null && view.hasDeletesAtHand(file)) {
-                load(view, place);
+            if (file != null && deleted[place] == null && view.hasDeletesAtHand(file)) {
+                var _ = load(view, place);
             }
         }
     }
@@ -40,75 +42,69 @@ public final class RunFiles {
         return Arrays.stream(files).filter(Objects::nonNull).toList();
     }
 
-    /**
-     * Keeps those of the chosen rows whose entries stand for a row that the version has, and returns their number. Each of the
-     * buffers' stretches, which must be {@linkplain Stretches#byFileRow by rows of files}, takes one look. It may read the store.
-     *
-     * @param noted is told of each stretch of a file that is there
-     */
-    int retainLive(TableView view, int count, Buffers buffers, RowsByFile.@Nullable Noted noted) {
-        Stretches stretches = buffers.stretches;
-        int[] suspects = buffers.found;
-        int listed = 0;
-        long[] words = buffers.numbers;
-        long[] places = stretches.codes;
-        long[] fileRows = stretches.fileRows;
-        int size = stretches.size();
-        for (int i = 0; i < size; i++) {
-            if (sieves.get((int) places[i]) == null && files[(int) places[i]] != null) {
-                loadAmong(view, stretches, i);
-            }
-        }
-        for (int i = 0; i < size; i++) {
-            MaskSieve sieve = sieves.getPlain((int) places[i]);
-            words[i] = sieve == null ? 0 : sieve.wordOf((int) fileRows[i]);
-        }
-        for (int i = 0; i < size; i++) {
-            MaskSieve sieve = sieves.getPlain((int) places[i]);
-            suspects[listed] = i;
-            listed += sieve == null ? 1 : sieve.chanceOf(words[i], (int) fileRows[i], stretches.length(i));
-        }
-        for (int i = 0; noted != null && i < stretches.size(); i++) {
+    /** Notes those of the stretches whose file is there. They must be {@linkplain Stretches#byFileRow by rows of files}. */
+    void note(Stretches stretches, RowsByFile.Noted noted) {
+        for (int i = 0; i < stretches.size(); i++) {
             Part.Target file = files[(int) stretches.codes[i]];
             if (file != null) {
                 noted.add(file, (int) stretches.fileRows[i], stretches.length(i));
             }
         }
-        int firstRemoved = count;
-        for (int i = listed - 1; i >= 0; i--) {
-            firstRemoved =
-                    removeHidden(stretches, suspects[i], buffers.rows) ? stretches.starts[suspects[i]] : firstRemoved;
-        }
-        return Stretches.withoutRemoved(buffers.rows, firstRemoved, count);
     }
 
-    /** Returns whether there were any. */
-    private boolean removeHidden(Stretches stretches, int stretch, int[] rows) {
-        int place = (int) stretches.codes[stretch];
-        Part.Target file = files[place];
+    /**
+     * Hides the rows whose entries stand for none that the version has. Each of the buffers' stretches, which must divide them
+     * {@linkplain Stretches#byFileRow by rows of files}, takes one look. It may read the store.
+     */
+    void hideDeleted(TableView view, int[] rows, Buffers buffers, HiddenRows hidden) {
+        Stretches stretches = buffers.stretches;
+        int[] suspects = buffers.found;
+        long[] words = buffers.numbers;
+        long[] places = stretches.codes;
+        long[] fileRows = stretches.fileRows;
+        int size = stretches.size();
+        for (int i = 0; i < size; i++) {
+            Deleted known = deletedOf(view, stretches, i);
+            words[i] = known == null ? 0 : known.sieve.wordOf((int) fileRows[i]);
+        }
+        int listed = 0;
+        for (int i = 0; i < size; i++) {
+            Deleted known = deleted[(int) places[i]];
+            suspects[listed] = i;
+            listed += known == null ? 1 : known.sieve.chanceOf(words[i], (int) fileRows[i], stretches.length(i));
+        }
+        for (int i = 0; i < listed; i++) {
+            hideDeleted(view, stretches, suspects[i], rows, hidden);
+        }
+    }
+
+    private void hideDeleted(TableView view, Stretches stretches, int stretch, int[] rows, HiddenRows hidden) {
+        Deleted known = deletedOf(view, stretches, stretch);
         int first = (int) stretches.fileRows[stretch];
         int length = stretches.length(stretch);
-        if (file != null && !hidesAny(file, place, first, length)) {
-            return false;
+        if (known != null && !known.hidesAny(first, length)) {
+            return;
         }
-        boolean all = file == null
+        boolean all = known == null
                 || length == 1
-                || stored[place].hidesAll(first, length)
-                || file.deletes().recent().hidesAll(first, length);
+                || known.stored.hidesAll(first, length)
+                || known.recent.hidesAll(first, length);
         for (int row = 0; row < length; row++) {
-            if (all || hidesAny(Objects.requireNonNull(file), place, first + row, 1)) {
-                Stretches.remove(rows, stretches.starts[stretch] + row);
+            if (all || Objects.requireNonNull(known).hidesAny(first + row, 1)) {
+                hidden.hide(rows[stretches.starts[stretch] + row]);
             }
         }
-        return true;
     }
 
-    private boolean hidesAny(Part.Target file, int place, int first, int length) {
-        return stored[place].hidesAny(first, length) || file.deletes().recent().hidesAny(first, length);
+    /** Null if the stretch's file is absent. */
+    private @Nullable Deleted deletedOf(TableView view, Stretches stretches, int stretch) {
+        int place = (int) stretches.codes[stretch];
+        Deleted known = deleted[place];
+        return known != null || files[place] == null ? known : loadAmong(view, stretches, stretch);
     }
 
     /** If the file's deletes are cold, those of the block's other files are fetched beside them. */
-    private void loadAmong(TableView view, Stretches stretches, int from) {
+    private Deleted loadAmong(TableView view, Stretches stretches, int from) {
         int place = (int) stretches.codes[from];
         if (!view.hasDeletesAtHand(Objects.requireNonNull(files[place]))) {
             Arrays.stream(stretches.codes, from, stretches.size())
@@ -118,14 +114,15 @@ public final class RunFiles {
                     .filter(Objects::nonNull)
                     .forEach(view::readDeletesAhead);
         }
-        load(view, place);
+        return load(view, place);
     }
 
-    private void load(TableView view, int place) {
+    private Deleted load(TableView view, int place) {
         Part.Target file = Objects.requireNonNull(files[place]);
-        Mask mask = view.storedDeletes(file);
-        MaskSieve sieve = mask.sieveWith(file.deletes().recent());
-        stored[place] = mask;
-        sieves.compareAndSet(place, null, sieve);
+        Mask stored = view.storedDeletes(file);
+        Mask recent = file.deletes().recent();
+        var loaded = new Deleted(stored, recent, stored.sieveWith(recent));
+        deleted[place] = loaded;
+        return loaded;
     }
 }

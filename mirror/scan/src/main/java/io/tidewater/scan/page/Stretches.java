@@ -12,8 +12,6 @@ import org.jspecify.annotations.Nullable;
  * by stretches, this takes no step for each row.
  */
 final class Stretches {
-    private static final int REMOVED = -1;
-
     /** The place of each among the chosen rows, and then the number of those. */
     final int[] starts = new int[Blocks.ROWS + 1];
 
@@ -44,9 +42,8 @@ final class Stretches {
         return values;
     }
 
-    /** Divides the first so many of {@link Buffers#rows} by their value in a column. */
-    void byValue(Block block, Column column, int count, Buffers buffers) {
-        int[] rows = buffers.rows;
+    /** Divides the first so many rows by their value in a column. */
+    void byValue(Block block, Column column, int[] rows, int count, Buffers buffers) {
         if (block.storedStretches(column, 0, storedFirsts, storedEnds) == 0) {
             ColumnVector vector = buffers.tested(block, column, rows, count).view();
             values = vector;
@@ -81,8 +78,7 @@ final class Stretches {
     }
 
     /** Divides them into neighbours in a file. */
-    void byFileRow(Block block, int count, Buffers buffers) {
-        int[] rows = buffers.rows;
+    void byFileRow(Block block, int[] rows, int count, Buffers buffers) {
         if (block.storedStretches(IndexPages.ROW, 1, storedFileRows, storedFileRowEnds) == 0
                 || block.storedStretches(IndexPages.FILE, 0, storedFirsts, storedEnds) == 0) {
             byFileRow(
@@ -129,20 +125,5 @@ final class Stretches {
         }
         starts[found] = count;
         size = found;
-    }
-
-    /** Marks a chosen row, so that {@link #withoutRemoved} drops it. */
-    static void remove(int[] rows, int place) {
-        rows[place] = REMOVED;
-    }
-
-    /** Moves the rows that are left to the front, and returns their number. None before the place has been removed. */
-    static int withoutRemoved(int[] rows, int from, int count) {
-        int kept = from;
-        for (int i = from; i < count; i++) {
-            rows[kept] = rows[i];
-            kept += ~rows[i] >>> 31;
-        }
-        return kept;
     }
 }

@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Walk {
     private static final int NO_UNIT = -1;
+    private static final int MOST_MASKED_PER_CHOSEN = 4;
 
     private final PagePass pass;
     private final PageSearch search;
@@ -121,13 +122,13 @@ final class Walk {
         CommonRows common = search.common();
         if (common != null) {
             block = common.block(unit);
-            count = passing(PageBlock.chooseAll(common.rows(unit), buffers.rows));
+            count = passing(PageBlock.choose(0, common.rows(unit), buffers.rows));
         } else if (page < 0) {
             int first = unit * Blocks.ROWS;
             block = new TailBlock(search.tail(), first);
-            int rows = PageBlock.chooseAll(Math.min(Blocks.ROWS, search.tail().size() - first), buffers.rows);
+            int rows = PageBlock.choose(0, Math.min(Blocks.ROWS, search.tail().size() - first), buffers.rows);
             Bill.noteRows(rows);
-            count = mask(passing(rows));
+            count = live(maskTail(passing(rows)));
         } else if (boundFilter == null || bound.verdict(search.pages().statistics(page)) != Verdict.NONE) {
             open();
         }
@@ -154,10 +155,14 @@ final class Walk {
         int number = backwards ? --blocksLeft : buffers.reader.blocks() - blocksLeft--;
         pageBlock.moveTo(number);
         int rows;
+        int first;
+        int end;
         try {
             rows = hasOneLabel
-                    ? PageBlock.chooseAll(buffers.reader.rows(number), buffers.rows)
+                    ? PageBlock.choose(0, buffers.reader.rows(number), buffers.rows)
                     : pageBlock.chooseLabelled(search.labels(), buffers);
+            first = buffers.rows[0];
+            end = buffers.rows[Math.max(rows, 1) - 1] + 1;
             rows = passing(rows);
             if (rows > 0 && !isLoaded) {
                 // Damage must show before any row of the page is given.
@@ -171,12 +176,52 @@ final class Walk {
             return;
         }
         if (rows > 0) {
-            buffers.stretches.byFileRow(block, rows, buffers);
-            RunFiles files = search.view().filesOf(search.pages().run(page));
-            count = mask(files.retainLive(search.view().files(), rows, buffers, noted));
-
+            count = live(hiddenAmong(rows, number, first, end).retainOthers(buffers.rows, rows));
             pass.noteMasked(rows - count);
         }
+    }
+
+    /**
+     * Of at least the chosen rows. A tenant's other queries most likely choose others, so unless they are few, all of its rows in the
+     * block are masked for those too.
+     *
+     * @param first where the rows with the search's labels begin, up to the end
+     */
+    private HiddenRows hiddenAmong(int chosen, int number, int first, int end) {
+        if (noted != null) {
+            buffers.stretches.byFileRow(block, buffers.rows, chosen, buffers);
+            files().note(buffers.stretches, noted);
+        }
+        if (wanted == Masks.Rows.LIVE) {
+            IndexView view = search.view();
+            PageList pages = search.pages();
+            int start = number * Blocks.ROWS;
+            var range = new SharedMasks.Range(
+                    view.identity(), pages.run(page).id(), pages.directory(page), pages.page(page), start + first, start + end);
+            HiddenRows hidden = view.caches().sharedMasks().get(range);
+            if (hidden == null && MOST_MASKED_PER_CHOSEN * chosen >= end - first) {
+                hidden = mask(buffers.maskedRows, PageBlock.choose(first, end, buffers.maskedRows), new HiddenRows());
+                view.caches().sharedMasks().put(range, hidden);
+            }
+            if (hidden != null) {
+                return hidden;
+            }
+        }
+        buffers.hidden.setAll(false);
+        return mask(buffers.rows, chosen, buffers.hidden);
+    }
+
+    private HiddenRows mask(int[] rows, int size, HiddenRows hidden) {
+        buffers.stretches.byFileRow(block, rows, size, buffers);
+        files().hideDeleted(search.view().files(), rows, buffers, hidden);
+        if (hidden.count() < size) {
+            Masks.hide(wanted, search.view(), block, rows, size, buffers, hidden);
+        }
+        return hidden;
+    }
+
+    private RunFiles files() {
+        return search.view().filesOf(search.pages().run(page));
     }
 
     private int passing(int chosen) {
@@ -192,17 +237,25 @@ final class Walk {
             if (page >= 0 && !pageBlock.mayHave(column, keys)) {
                 return 0;
             }
-            buffers.stretches.byValue(block, column, left, buffers);
+            buffers.stretches.byValue(block, column, buffers.rows, left, buffers);
             left = keys.retain(buffers.stretches, buffers.rows, buffers.found);
         }
         return left;
     }
 
-    private int mask(int rows) {
-        int left = rows == 0 ? 0 : Masks.retain(wanted, search.view(), block, rows, buffers);
-        if (wanted == Masks.Rows.LIVE && left > 0) {
-            pass.noteLive(left);
+    private int maskTail(int rows) {
+        if (rows == 0) {
+            return 0;
         }
-        return left;
+        buffers.hidden.setAll(false);
+        Masks.hide(wanted, search.view(), block, buffers.rows, rows, buffers, buffers.hidden);
+        return buffers.hidden.retainOthers(buffers.rows, rows);
+    }
+
+    private int live(int rows) {
+        if (wanted == Masks.Rows.LIVE && rows > 0) {
+            pass.noteLive(rows);
+        }
+        return rows;
     }
 }

@@ -1,5 +1,6 @@
 package io.tidewater.scan.view;
 
+import io.tidewater.scan.page.SharedMasks;
 import com.google.common.collect.Iterables;
 import io.tidewater.scan.cache.Storage;
 import io.tidewater.scan.history.HistoryParts;
@@ -30,6 +31,7 @@ public final class TableCaches {
     private final Tails tails;
     private final HistoryParts historyParts;
     private final IndexedTables indexedTables;
+    private final SharedMasks sharedMasks = new SharedMasks();
     private final SearchedColumns searchedColumns = new SearchedColumns();
     private final Map<Integer, TableCache> tables = new ConcurrentHashMap<>();
 
@@ -70,6 +72,10 @@ public final class TableCaches {
 
     public IndexedTables indexedTables() {
         return indexedTables;
+    }
+
+    public SharedMasks sharedMasks() {
+        return sharedMasks;
     }
 
     public SearchedColumns searchedColumns() {
