@@ -9,6 +9,7 @@ import io.tidewater.objects.ObjectStore;
 import io.tidewater.scan.Cancellation;
 import io.tidewater.scan.Scan;
 import io.tidewater.scan.ScanRequest;
+import io.tidewater.scan.snapshot.Snapshot;
 import io.tidewater.scan.view.TableCaches;
 import io.tidewater.table.filter.Filter;
 import io.tidewater.table.filter.SemiJoin;
@@ -122,6 +123,38 @@ class TenantCostTest {
                 .map(scan -> Scans.rows(scan).size())
                 .containsExactly(200, 212);
         assertThat(fetched).allMatch(key -> key.startsWith("index/"));
+    }
+
+    @Test
+    void queriesShareMasksOnlyAtOnePosition() {
+        MirrorFollower node = indexedNode(environment, 1 << 28);
+        List<Snapshot> snapshots = new ArrayList<>();
+        for (int moved = 0; moved < 6; moved++) {
+            snapshots.add(node.latest(Database.LIVE).orElseThrow());
+            for (int at = 0; at <= moved; at++) {
+                // The first query wants only half of the rows that it masks for the second.
+                for (int from : List.of(ROWS / 2, 0)) {
+                    Filter window = Filter.above(ID, new Value.OfLong(from), true);
+                    assertThat(snapshots
+                                    .get(at)
+                                    .scan(
+                                            List.of(ordersOf(SMALL).narrowed(ScanRequest.Kind.ROWS, window), lines()),
+                                            Cancellation.NONE))
+                            .map(scan -> Scans.rows(scan).size())
+                            .containsOnly(from == 0 ? 200 - at : 100);
+                }
+            }
+            written.begin();
+            put(ORDERS, "update", SMALL + 300L * moved, SMALL + 1);
+            written.publish(0);
+            node.step();
+            if (moved % 2 == 1) {
+                written.compact();
+                written.apply();
+                environment.sleep(Duration.ofSeconds(6));
+                node.step();
+            }
+        }
     }
 
     @Test

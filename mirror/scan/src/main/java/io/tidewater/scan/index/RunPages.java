@@ -7,6 +7,7 @@ import io.tidewater.scan.split.Predicate;
 import io.tidewater.table.page.BoundsOfPages;
 import io.tidewater.table.page.Dictionaries;
 import io.tidewater.table.page.Directory;
+import io.tidewater.table.page.PageReader;
 import io.tidewater.table.page.StringTable;
 import io.tidewater.table.parquet.DataFile;
 import io.tidewater.table.schema.Column;
@@ -44,12 +45,17 @@ public final class RunPages {
     private final PageKeeper keeper;
     private final Map<Name, StoredRun> runs = new ConcurrentHashMap<>();
     private final Map<ColumnId, StringTable> strings = new ConcurrentHashMap<>();
+    private final SharedChunks sharedChunks = new SharedChunks();
     private volatile long stringBytes;
 
     public RunPages(Storage storage) {
         this.storage = storage;
         uses = new IndexUses(storage);
         keeper = new PageKeeper(storage, uses, this::stored);
+    }
+
+    public PageReader.Shared sharedChunks() {
+        return sharedChunks;
     }
 
     public PageKeeper keeper() {

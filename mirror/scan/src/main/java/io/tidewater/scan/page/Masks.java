@@ -24,7 +24,8 @@ final class Masks {
     private Masks() {}
 
     /** Hides those of the first so many rows that are not wanted. */
-    static void hide(Rows wanted, IndexView view, Block block, int[] rows, int count, Buffers buffers, HiddenRows hidden) {
+    static void hide(
+            Rows wanted, IndexView view, Block block, int[] rows, int count, Buffers buffers, HiddenRows hidden) {
         TailWindow window = view.window();
         if (wanted == Rows.ORIGINAL && block.pieceOf(0) == TailWindow.OF_FILE) {
             return;
@@ -79,7 +80,8 @@ final class Masks {
         return key;
     }
 
-    private static void hideBySegments(IndexView view, Block block, int[] rows, int count, Buffers buffers, HiddenRows hidden) {
+    private static void hideBySegments(
+            IndexView view, Block block, int[] rows, int count, Buffers buffers, HiddenRows hidden) {
         Keys keys = KeyEncoding.of(view.schema())
                 .keys(view.keyColumns().stream()
                         .map(column ->

@@ -22,6 +22,9 @@ final class Walk {
     private static final int NO_UNIT = -1;
     private static final int MOST_MASKED_PER_CHOSEN = 4;
 
+    /** The pages of more would push out what other tenants share. */
+    private static final int MOST_ENTRIES_SHARED = 1 << 17;
+
     private final PagePass pass;
     private final PageSearch search;
     private final Masks.Rows wanted;
@@ -47,6 +50,9 @@ final class Walk {
         this.wanted = wanted;
         search = pass.search();
         filter = BlockFilter.of(search.filter());
+        if (search.entries() <= MOST_ENTRIES_SHARED) {
+            buffers.reader.shareWith(search.view().caches().runPages().sharedChunks());
+        }
     }
 
     /** Takes each page's last block first. */
@@ -197,7 +203,12 @@ final class Walk {
             PageList pages = search.pages();
             int start = number * Blocks.ROWS;
             var range = new SharedMasks.Range(
-                    view.identity(), pages.run(page).id(), pages.directory(page), pages.page(page), start + first, start + end);
+                    view.identity(),
+                    pages.run(page).id(),
+                    pages.directory(page),
+                    pages.page(page),
+                    start + first,
+                    start + end);
             HiddenRows hidden = view.caches().sharedMasks().get(range);
             if (hidden == null && MOST_MASKED_PER_CHOSEN * chosen >= end - first) {
                 hidden = mask(buffers.maskedRows, PageBlock.choose(first, end, buffers.maskedRows), new HiddenRows());

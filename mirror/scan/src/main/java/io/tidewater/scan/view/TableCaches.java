@@ -1,12 +1,12 @@
 package io.tidewater.scan.view;
 
-import io.tidewater.scan.page.SharedMasks;
 import com.google.common.collect.Iterables;
 import io.tidewater.scan.cache.Storage;
 import io.tidewater.scan.history.HistoryParts;
 import io.tidewater.scan.index.IndexDemand;
 import io.tidewater.scan.index.RunPages;
 import io.tidewater.scan.page.IndexedTables;
+import io.tidewater.scan.page.SharedMasks;
 import io.tidewater.scan.split.Part;
 import io.tidewater.scan.split.TableAt;
 import io.tidewater.scan.tail.Tails;

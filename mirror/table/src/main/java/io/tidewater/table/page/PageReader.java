@@ -22,10 +22,28 @@ public final class PageReader {
     /** Copying so many bytes costs about what the reads of a few columns do. */
     private static final int MOST_WHOLE_BYTES = 32 << 10;
 
+    private static final int MOST_SHARED_BYTES = 32 << 10;
+
+    /** Ranges of parts that readers have verified. Nobody writes to their arrays. */
+    public interface Shared {
+        byte @Nullable [] get(Directory part, int offset, int length);
+
+        void put(Directory part, int offset, int length, byte[] bytes);
+    }
+
+    private static final class Room {
+        byte[] bytes = {};
+
+        byte[] atLeast(int length) {
+            bytes = bytes.length >= length ? bytes : new byte[length + length / 4];
+            return bytes;
+        }
+    }
+
     /** Room for one column of the open page. */
     private static final class Slot {
         final PackedColumn packed;
-        byte[] bytes = {};
+        final Room room = new Room();
         int columnId;
 
         Slot(PackedColumn.Scratch scratch) {
@@ -36,13 +54,14 @@ public final class PageReader {
     private final PackedColumn.Scratch scratch = new PackedColumn.Scratch();
     private final List<Slot> slots = new ArrayList<>();
     private @Nullable PartSource part;
+    private @Nullable Shared shared;
     private int page;
     private int rows;
     private int slotsInUse;
     /** The start of the page, or all of a small one. */
-    private byte[] front = {};
+    private byte @Nullable [] front;
 
-    private boolean hasFront;
+    private final Room frontRoom = new Room();
 
     /** It reads nothing yet. The columns of the page before are void from now on. */
     public void open(PartSource source, int number) {
@@ -50,12 +69,19 @@ public final class PageReader {
         page = number;
         rows = source.directory().rows(number);
         slotsInUse = 0;
-        hasFront = false;
+        front = null;
+    }
+
+    /** Until it is closed, it takes what others have read, and leaves them what it reads. That much is then garbage. */
+    public void shareWith(Shared others) {
+        shared = others;
     }
 
     /** Lets go of the open page's source. */
     public void close() {
         part = null;
+        shared = null;
+        front = null;
         slotsInUse = 0;
     }
 
@@ -73,9 +99,9 @@ public final class PageReader {
 
     /** The heap that its buffers take. */
     public long retainedBytes() {
-        long bytes = front.length + 2L * Long.BYTES * Blocks.ROWS;
+        long bytes = frontRoom.bytes.length + 2L * Long.BYTES * Blocks.ROWS;
         for (Slot slot : slots) {
-            bytes += slot.bytes.length + slot.packed.retainedBytes();
+            bytes += slot.room.bytes.length + slot.packed.retainedBytes();
         }
         return bytes;
     }
@@ -148,8 +174,8 @@ public final class PageReader {
         buffer.append(values, 0, rows);
         var out = new ByteOutput();
         new ChunkPacker().pack(buffer, null, out);
-        slot.bytes = out.reserve(BitFields.SLACK);
-        slot.packed.view(slot.bytes, 0, rows);
+        slot.room.bytes = out.reserve(BitFields.SLACK);
+        slot.packed.view(slot.room.bytes, 0, rows);
     }
 
     /** Returns false if the chunk is empty, since the column is looked up. */
@@ -159,32 +185,40 @@ public final class PageReader {
         boolean large = directory.isLarge(page);
         boolean whole = directory.length(page) <= MOST_WHOLE_BYTES;
         int headBytes = PageLayout.headBytes(directory.columnCount());
-        if (!large && !hasFront) {
-            front = read(source, offset, whole ? directory.length(page) : headBytes, headBytes, front);
-            hasFront = true;
+        if (!large && front == null) {
+            front = read(source, offset, whole ? directory.length(page) : headBytes, headBytes, frontRoom);
         }
         int from = large ? directory.chunkEnd(page, place - 1) : place == 0 ? headBytes : chunkEnd(place - 1);
         int length = (large ? directory.chunkEnd(page, place) : chunkEnd(place)) - from;
         if (length == 0) {
             return false;
         }
-        if (whole && isIntact(front, from, length)) {
+        if (whole && isIntact(requireNonNull(front), from, length)) {
             slot.packed.view(front, from, rows);
         } else {
-            slot.bytes = read(source, offset + from, length, length, slot.bytes);
-            slot.packed.view(slot.bytes, 0, rows);
+            slot.packed.view(read(source, offset + from, length, length, slot.room), 0, rows);
         }
         return true;
     }
 
     private int chunkEnd(int place) {
-        return Words.littleInt(front, place * Integer.BYTES);
+        return Words.littleInt(requireNonNull(front), place * Integer.BYTES);
     }
 
-    /** Reads a range, whose first so many bytes end with their checksum. Returns the array, or a larger one. */
-    private static byte[] read(PartSource source, int offset, int length, int checked, byte[] room) {
-        int needed = length + BitFields.SLACK;
-        byte[] bytes = room.length >= needed ? room : new byte[needed + needed / 4];
+    /** Reads a range, whose first so many bytes end with their checksum. */
+    private byte[] read(PartSource source, int offset, int length, int checked, Room room) {
+        if (shared == null || length > MOST_SHARED_BYTES) {
+            return verified(source, offset, length, checked, room.atLeast(length + BitFields.SLACK));
+        }
+        byte[] bytes = shared.get(source.directory(), offset, length);
+        if (bytes == null) {
+            bytes = verified(source, offset, length, checked, new byte[length + BitFields.SLACK]);
+            shared.put(source.directory(), offset, length, bytes);
+        }
+        return bytes;
+    }
+
+    private static byte[] verified(PartSource source, int offset, int length, int checked, byte[] bytes) {
         source.read(offset, length, bytes);
         if (isIntact(bytes, 0, checked)) {
             return bytes;
