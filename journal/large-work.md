@@ -76,6 +76,6 @@ At 10,000 the nodes simply lack cores. About 1% of the slowest queries' time wen
 | A hundred forwarded calls each woke every 10 ms, for 3% of the samples. | They look after 25 ms, and then more seldom. |
 | Most runnable sessions in a thread dump were yielding. On one core, a thread that yields each millisecond got 0.53 s of 2 beside one that does not, and 1.00 without. | Only work with 32 ms left yields, where it was 1. |
 
-**Still open:** a small query can wait for deletes or pages that a large one began to load at its low priority.
+**Still open:** a small query can wait for pages that a large one began to load at its low priority. Deletes [no longer are](warming-up.md#before-it-takes-tenants).
 
 With those changes, the model had a p99 of 81, 106 and 106 ms at 250, 720 and 1,150 a second, and refused 4% at 1,950. At 7,000 it answered 2,191 and 2,270 a second. In the first 5 s after that it refused 42 queries, and then had a p99 of 26 ms.

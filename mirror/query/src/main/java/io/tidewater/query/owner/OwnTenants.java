@@ -1,5 +1,8 @@
 package io.tidewater.query.owner;
 
+import java.util.function.Predicate;
+import java.util.HashSet;
+import java.util.Set;
 import io.tidewater.base.Environment;
 import io.tidewater.base.NodeContext;
 import io.tidewater.base.peer.QueryPeer;
@@ -48,6 +51,9 @@ public final class OwnTenants implements AutoCloseable {
 
     /** When each peer was met, or last served. */
     private final Map<String, Long> seenNanos = new TreeMap<>();
+
+    /** When each peer was last found unconnected, within a minute of that. One that is back by then gets another to warm up in. */
+    private final Map<String, Long> goneNanos = new TreeMap<>();
 
     private @Nullable Rivalry rivalry;
     private BucketRanks amongRivals = BucketRanks.ALL;
@@ -112,18 +118,28 @@ public final class OwnTenants implements AutoCloseable {
         }
     }
 
-    private List<String> nodesSeenWithin(Duration time) {
-        long now = environment.nanoTime();
+    /** Returns those that are connected. */
+    private Set<String> notePeers(long now) {
+        Set<String> connected = new HashSet<>();
         for (QueryPeer peer : peers.connected()) {
+            connected.add(peer.name());
             if (peer.standing().serving() || !seenNanos.containsKey(peer.name())) {
                 seenNanos.put(peer.name(), now);
             }
         }
-        return Stream.concat(
-                        Stream.of(self.name()),
-                        seenNanos.entrySet().stream()
-                                .filter(seen -> now - seen.getValue() < time.toNanos())
-                                .map(Map.Entry::getKey))
+        seenNanos.keySet().stream()
+                .filter(node -> !connected.contains(node) && isWithin(seenNanos, node, LONGEST_ABSENCE, now))
+                .forEach(node -> goneNanos.put(node, now));
+        return connected;
+    }
+
+    private static boolean isWithin(Map<String, Long> times, String node, Duration time, long now) {
+        Long then = times.get(node);
+        return then != null && now - then < time.toNanos();
+    }
+
+    private List<String> nodesWith(Predicate<String> test) {
+        return Stream.concat(Stream.of(self.name()), seenNanos.keySet().stream().filter(test))
                 .toList();
     }
 
@@ -131,7 +147,13 @@ public final class OwnTenants implements AutoCloseable {
         if (!division.isInForce()) {
             return BucketRanks.ALL;
         }
-        var now = new Rivalry(owners.claims(), nodesSeenWithin(LONGEST_ABSENCE), nodesSeenWithin(SHORTEST_ABSENCE));
+        long nanos = environment.nanoTime();
+        Set<String> connected = notePeers(nanos);
+        var now = new Rivalry(
+                owners.claims(),
+                nodesWith(node -> isWithin(seenNanos, node, LONGEST_ABSENCE, nanos)
+                        || (connected.contains(node) && isWithin(goneNanos, node, LONGEST_ABSENCE, nanos))),
+                nodesWith(node -> isWithin(seenNanos, node, SHORTEST_ABSENCE, nanos)));
         if (!now.equals(rivalry)) {
             rivalry = now;
             amongRivals = now.claims

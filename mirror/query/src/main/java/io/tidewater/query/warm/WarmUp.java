@@ -1,5 +1,6 @@
 package io.tidewater.query.warm;
 
+import java.util.concurrent.Semaphore;
 import com.google.common.collect.Lists;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.tidewater.base.ClusterTls;
@@ -41,11 +42,14 @@ public final class WarmUp implements AutoCloseable {
 
     /** From when the node can answer. */
     private static final Duration LIMIT = Duration.ofSeconds(15);
-    /** Building the tails of a busy mirror may take half a minute. */
+    /** The same while over a tenth of a busy peer's queries are slow here. Its clients would overload it. */
+    private static final Duration LIMIT_WHILE_SLOW = Duration.ofSeconds(45);
+    /** Building the tails of a busy mirror takes a while. */
     private static final Duration LIMIT_UNTIL_ABLE = Duration.ofSeconds(60);
 
+    private static final int CORES = Runtime.getRuntime().availableProcessors();
     /** They spend most of their first round waiting for the store and for shapes. */
-    private static final int SESSIONS = Math.clamp(2L * Runtime.getRuntime().availableProcessors(), 4, 16);
+    private static final int SESSIONS = Math.clamp(2L * CORES, 4, 16);
 
     private static final Duration SAVE_INTERVAL = Duration.ofSeconds(20);
 
@@ -61,9 +65,15 @@ public final class WarmUp implements AutoCloseable {
     private final long startNanos;
     private final Thread thread;
     private final Workload own;
+    /** After their first round, the sessions leave half of the cores to the compiler. */
+    private final Semaphore laterTurns = new Semaphore(Math.max(2, CORES / 2), true);
     private final SavedWorkload saved;
     private final ScheduledExecutorService saver = Threads.scheduler("workload", 1);
     private volatile long deadlineNanos;
+    /** About the share of the last few hundred runs that were slow. */
+    private volatile double slowShare = 1;
+
+    private volatile boolean isAble;
     private volatile boolean alone;
     private volatile boolean hasBusyPeer;
     private volatile boolean ended;
@@ -119,7 +129,11 @@ public final class WarmUp implements AutoCloseable {
     }
 
     private boolean isOver() {
-        return ended || environment.nanoTime() - deadlineNanos > 0;
+        long late = environment.nanoTime() - deadlineNanos;
+        if (late > (isAble && hasBusyPeer && slowShare > 0.1 ? LIMIT_WHILE_SLOW.minus(LIMIT).toNanos() : 0)) {
+            ended = true;
+        }
+        return ended;
     }
 
     /** Returns once no query of the warm-up runs, so that the engine can be closed. */
@@ -146,6 +160,7 @@ public final class WarmUp implements AutoCloseable {
             return;
         }
         deadlineNanos = environment.nanoTime() + LIMIT.toNanos();
+        isAble = true;
         var runs = new LongAdder();
         List<Thread> rehearsing = Lists.partition(samples, Math.ceilDiv(samples.size(), SESSIONS)).stream()
                 .map(share -> threads.newThread(() -> rehearse(share, runs)))
@@ -153,7 +168,7 @@ public final class WarmUp implements AutoCloseable {
         rehearsing.forEach(Thread::start);
         rehearsing.forEach(Uninterruptibles::joinUninterruptibly);
         LOG.info(
-                "Warmed up with about {} runs of {} queries, in {} ms.",
+                "Warmed up with {} runs of {} queries, in {} ms.",
                 runs.sum(),
                 alone ? "its earlier" : "a peer's",
                 Duration.ofNanos(environment.nanoTime() - startNanos).toMillis());
@@ -162,12 +177,20 @@ public final class WarmUp implements AutoCloseable {
     private void rehearse(List<Sample> samples, LongAdder runs) {
         Map<Sample.Login, Rehearser> sessions = new HashMap<>();
         try {
-            for (long fastSince = environment.nanoTime();
-                    !isOver() && environment.nanoTime() - fastSince < STEADY.toNanos(); ) {
-                long slow = samples.stream()
-                        .filter(sample -> !isOver() && isSlow(sample, sessions))
-                        .count();
-                runs.add(samples.size());
+            long fastSince = environment.nanoTime();
+            for (Semaphore turns = new Semaphore(1);
+                    !isOver() && environment.nanoTime() - fastSince < STEADY.toNanos();
+                    turns = laterTurns) {
+                int slow = 0;
+                for (int i = 0; i < samples.size() && !isOver(); i++) {
+                    turns.acquireUninterruptibly();
+                    try {
+                        slow += isSlow(samples.get(i), sessions) ? 1 : 0;
+                    } finally {
+                        turns.release();
+                    }
+                    runs.increment();
+                }
                 if (alone && !own.recent().isEmpty()) {
                     return;
                 } else if (slow > samples.size() / 100) {
@@ -187,7 +210,13 @@ public final class WarmUp implements AutoCloseable {
         } catch (PgException e) {
             LOG.debug("A peer's query fails here", e);
         }
-        return environment.nanoTime() - before > 2 * sample.nanos() + SLACK_NANOS;
+        boolean isSlow = environment.nanoTime() - before > 2 * sample.nanos() + SLACK_NANOS;
+        notePace(isSlow);
+        return isSlow;
+    }
+
+    private synchronized void notePace(boolean isSlow) {
+        slowShare = slowShare + ((isSlow ? 1 : 0) - slowShare) / 256;
     }
 
     private List<Sample> peersSamples() {

@@ -1,5 +1,6 @@
 package io.tidewater.query.owner;
 
+import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.base.ClusterConfig;
@@ -28,7 +29,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** Which buckets a starting node fetches, and when it takes their tenants over. */
 class OwnTenantsTest {
     private final SeededEnvironment clock = new SeededEnvironment(1);
-    private final List<ScriptedPeer> others = List.of(new ScriptedPeer(2), new ScriptedPeer(3));
+    private final List<ScriptedPeer> others = new ArrayList<>(List.of(new ScriptedPeer(2), new ScriptedPeer(3)));
     private final QueryPeers peers = ScriptedPeer.asPeers(others);
     private final ThisNode self = new ThisNode("query-1", _ -> new byte[0], () -> this.queued, Thread::new, peers);
     private final MirrorFollower mirror = new TenantHistory(new Random(1)).follower();
@@ -124,6 +125,21 @@ class OwnTenantsTest {
         assertThat(kept)
                 .isEqualTo(claims.ranksOf("query-1", List.of("query-1", "query-2")))
                 .isNotEqualTo(amongAll);
+    }
+
+    @Test
+    void aNodeThatIsBackInTimeKeepsItsBucketsWhileItWarmsUp() {
+        var claims = new Claims(Set.of("query-1", "query-2", "query-3"));
+        BucketRanks withoutIt = claims.ranksOf("query-1", List.of("query-1", "query-2"));
+        ScriptedPeer restarted = others.removeLast();
+        var _ = shareAfter(Duration.ofSeconds(30));
+        restarted.standing = Standing.ABSENT;
+        others.add(restarted);
+
+        var _ = shareAfter(Duration.ofSeconds(59));
+        assertThat(kept).isNotEqualTo(withoutIt);
+        var _ = shareAfter(Duration.ofSeconds(1));
+        assertThat(kept).isEqualTo(withoutIt);
     }
 
     private int shareAfter(Duration time) {
