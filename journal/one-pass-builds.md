@@ -77,3 +77,15 @@ By arithmetic, 18 billion line items and 2 billion parents then need 205 s of 88
 
 The machine fell behind the peak's rate in both, and the difference includes the compaction that the longer phase brings. At 550,000 lines a second, the new figures are 1.2 cores and 20 MB/s.
 With `-Dkeys=UUID` and 15M lines, a first build took 1,780 ns a line for lines and orders together, from a cold start and beside other work, against 1,360 for 20M with integers. A line took 14.2 bytes, and none lay under no tenant.
+
+## Fewer runs
+
+At full size a tenant meets 23 runs of line items and 14 of each other table. All but two or three are the first build's shares, so no rule for merging new runs changes that.
+
+| option | price |
+|---|---|
+| Merge the parents' shares at once, and not after a day | Apply writes 46 GB again, and query nodes fetch it again. |
+| Give each parent table half of the nodes | Nothing if two are built together. One alone takes twice as long, and a window skips less. |
+| Merge the line items' shares | No node has room to build such a run again, which the purge needs. |
+
+None was built. In a replay of recorded statements over that many runs, finding and opening pages was 15% of the scans and 5% of a node. Halving the parents' runs would save under 2%.
