@@ -77,3 +77,23 @@ On 8 quiet cores, in steps of 10 or 12 s, the rule hardly acted. Lag stayed at 1
 A query of 0.3 ms runs to its end once its thread has a core, so the queue stands in the sockets, where no gate sees it.
 Counting the sockets that had unread input made the rule act, and **was not kept**. On two cores of a busy machine that answered at least 3,500 small queries a second, 7,000 were offered. Answers fell to between 1,400 and 3,200, and still waited 0.3 to 0.5 s.
 Such a refusal cost about half of an answer. Translating took 28% of the node, binding 6%, stack traces 4% and looking at the sockets 5%. It would have to come before the statement is translated.
+
+## Refusing before any work
+
+At full size, three times the most load [left 71% of the answers](portal-at-full-size-2.md), and refusals for 20 s. Three causes were found, the first two by reading and the last from a log of a pool's state.
+
+| cause | change | in the simulation of a pool, without it and with it |
+|---|---|---|
+| Each node let in 96 queries, and owners cut their queues to 32. So most refusals came after translating, binding and forwarding. | While a fifth is refused that late, fewer are let in, down to 32. The rest are refused before they are translated. | 50% and 97% of the answers at three times the load, if a late refusal costs a fifth of an answer and an early one nothing |
+| Four refusals for each query hardly drained the client's queue, and after ten seconds of that the node gave up. | Twelve, and it gives up only if six are needed. | 72% and over 90% at six times the load |
+| A pool counted as full after ten windows on end with seven eighths busy. One whose client was ten seconds behind had 71 to 115 of 120 busy, and was never noticed. | Three quarters will do if the peak reaches the top, a dip takes back one window, and queries count from their translation. | A longest wait of 16 s, and of under 0.2 s |
+
+Two nodes shared four cores with the store, the source and the clients, at 5M rows, and could answer about 900 queries a second. Each row is one run on a busy machine, with 40 s of overload. The first two came after a restart of one node.
+
+| changes | offered | answers a second within 10 s, in each 5 s | their worst p99 after the first 10 s | back to the usual after |
+|---|---|---|---|---|
+| The first | 2,400 | 919, falling to 14 | 10 s | 15 s |
+| The first two | 2,400 | 444 to 1,365 | 10 s | 10 s |
+| **All** | 2,700 | 600 to 1,223, and 856 on average | 1.1 s | Under 5 s |
+
+The last also refused 2% at 600 and 11% at 900 a second, while its code was being compiled and waits passed a second. None of this has run at full size.

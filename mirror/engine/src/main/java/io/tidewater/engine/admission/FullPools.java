@@ -10,8 +10,10 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.LongAccumulator;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,6 +22,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>First the slow queries are cut to a quarter of the connections, the newest first. If the pool stays full, a quarter only carries
  * refusals, which drains the client's queue. A pool that hardly turns over is stalled, and is left to go on later.
+ *
+ * <p>A query that its owner refuses has been translated, bound and forwarded for nothing. So while many are, fewer connections are let in.
  */
 public final class FullPools {
     static final Duration WINDOW = Duration.ofMillis(250);
@@ -32,6 +36,17 @@ public final class FullPools {
 
     /** A connection that has rested for longer is another pool's, or one that this has to spare. */
     private static final long IN_USE_NANOS = Duration.ofSeconds(5).toNanos();
+
+    /** For each query that is let in. These cost little, and the client's queue drains only as fast as they come. */
+    private static final int MOST_REFUSALS = 12;
+    /** Clients who keep needing more are trying again at once. */
+    private static final int FUTILE_REFUSALS = 6;
+    /** With so many in each node's pool the owners stay busy, and their queues too short to be cut. */
+    private static final int LEAST_BUSY = Overload.MOST_WAITING;
+    /** One slow owner among several refuses less than this share, and is no reason to turn away the others' tenants. */
+    private static final int MUCH_WASTED = 5;
+
+    private static final int LITTLE_WASTED = 16;
 
     /** One query's hold on its connection. It throws once the query is to make room. */
     public final class Hold implements Cancellation {
@@ -52,6 +67,13 @@ public final class FullPools {
             }
         }
 
+        /** For a query that has been refused after all. */
+        public void noteRefusal() {
+            if (!isCut) {
+                member.pool.wasted.increment();
+            }
+        }
+
         public void end() {
             long now = clock.getAsLong();
             member.restsSince = now;
@@ -68,6 +90,7 @@ public final class FullPools {
         private final String user;
         private final Pool pool;
         private volatile @Nullable Hold hold;
+        private boolean isLetIn;
         private volatile long restsSince = clock.getAsLong();
 
         private Member(String user, Pool pool) {
@@ -75,17 +98,40 @@ public final class FullPools {
             this.pool = pool;
         }
 
-        /** Empty if the query is refused. */
-        public Optional<Hold> begin(Traffic traffic) {
-            int busy = pool.busy.incrementAndGet();
-            if (busy > pool.mostBusy && pool.credit.getAndDecrement() > 0) {
+        /** Reads a statement, unless it is refused, which costs least here. Translating may have to wait for a core. */
+        public <T> T read(Supplier<T> translation) {
+            if (refuses()) {
+                throw Failures.overloaded();
+            }
+            pool.busy.incrementAndGet();
+            try {
+                T read = translation.get();
+                isLetIn = true;
+                return read;
+            } finally {
                 pool.busy.decrementAndGet();
-                restsSince = clock.getAsLong();
-                refused.increment();
+            }
+        }
+
+        private boolean refuses() {
+            if (pool.busy.get() < pool.mostBusy || pool.credit.getAndDecrement() <= 0) {
+                return false;
+            }
+            restsSince = clock.getAsLong();
+            refused.increment();
+            return true;
+        }
+
+        /** Empty if the query is refused, which it is not if it has just been read. */
+        public Optional<Hold> begin(Traffic traffic) {
+            if (!isLetIn && refuses()) {
                 return Optional.empty();
             }
+            isLetIn = false;
+            int busy = pool.busy.incrementAndGet();
             pool.admitted.increment();
             pool.busyAtArrivals.add(busy);
+            pool.peak.accumulate(busy);
             var begun = new Hold(this, traffic == Traffic.POOLED);
             hold = begun;
             return Optional.of(begun);
@@ -103,8 +149,13 @@ public final class FullPools {
         final AtomicInteger credit = new AtomicInteger();
         final LongAdder admitted = new LongAdder();
         final LongAdder quick = new LongAdder();
+        final LongAdder wasted = new LongAdder();
         final LongAdder busyAtArrivals = new LongAdder();
+        final LongAccumulator peak = new LongAccumulator(Math::max, 0);
         volatile int mostBusy = Integer.MAX_VALUE;
+        /** What {@link #mostBusy} is to be while it refuses. */
+        int allowed = Integer.MAX_VALUE;
+
         int granted;
         int fullWindows;
         int calmWindows;
@@ -116,17 +167,30 @@ public final class FullPools {
                     .filter(member -> member.hold != null || now - member.restsSince < IN_USE_NANOS)
                     .count();
             long count = admitted.sumThenReset();
-            boolean isFull = busyAtArrivals.sumThenReset() >= count * size * 7 / 8
-                    && count >= size / 4
-                    && size > Overload.LARGE_KEPT;
-            boolean isCalm = !isFull && credit.get() == granted;
+            long busySum = busyAtArrivals.sumThenReset();
+            long refusedLate = wasted.sumThenReset();
+            boolean turnsOver = count >= size / 4 && size > Overload.LARGE_KEPT;
+            // A busy client takes a while to send the next query, so many connections of a full pool may seem to rest.
+            int fullEighths = peak.getThenReset() >= size * 15L / 16 ? 6 : 7;
+            boolean isFull = busySum >= count * size * fullEighths / 8 && turnsOver;
+            boolean isWasteful = MUCH_WASTED * refusedLate > count && busySum > count * LEAST_BUSY && turnsOver;
+            if (isWasteful) {
+                allowed = (int) Math.max(LEAST_BUSY, busySum / count * 7 / 8);
+            } else if (LITTLE_WASTED * refusedLate <= count && allowed < size) {
+                allowed += allowed / LITTLE_WASTED;
+            }
+            boolean isCalm = !isFull && !isWasteful && credit.get() == granted;
             calmWindows = isCalm ? calmWindows + 1 : 0;
-            fullWindows = isCalm ? 0 : fullWindows + 1;
+            if (!isCalm) {
+                fullWindows++;
+            } else {
+                fullWindows = 2 * busySum > count * size ? Math.clamp(fullWindows - 1, 0, PATIENCE) : 0;
+            }
             windowsToCut = fullWindows >= PATIENCE_WITH_SLOW ? PATIENCE : Math.max(0, windowsToCut - 1);
             if (2 * quick.sumThenReset() > count && windowsToCut > 0) {
                 cutSlow(now, Math.max(Overload.LARGE_KEPT / 2, size / 4));
             }
-            limit(size, count);
+            limit(size, count, isWasteful);
         }
 
         private void cutSlow(long now, int kept) {
@@ -142,19 +206,20 @@ public final class FullPools {
             windowsToCut = slow.isEmpty() ? windowsToCut : PATIENCE;
         }
 
-        private void limit(int size, long count) {
+        private void limit(int size, long count, boolean isWasteful) {
             if (calmWindows >= PATIENCE) {
                 spentWindows = 0;
             } else if (granted > 0 && spentWindows < FUTILE) {
-                spentWindows = Math.max(0, spentWindows + (credit.get() <= 0 ? 1 : -1));
+                boolean isSpent = granted - credit.get() >= granted / MOST_REFUSALS * FUTILE_REFUSALS;
+                spentWindows = Math.max(0, spentWindows + (isSpent ? 1 : -1));
             }
             long patience = PATIENCE + slowNanos / WINDOW.toNanos();
             boolean refuses = size > Overload.MOST_WAITING
                     && spentWindows < FUTILE
-                    && (fullWindows >= patience || (granted > 0 && calmWindows < PATIENCE));
-            granted = refuses ? (int) count * Overload.MOST_REFUSALS : 0;
+                    && (isWasteful || fullWindows >= patience || (granted > 0 && calmWindows < PATIENCE));
+            granted = refuses ? (int) count * MOST_REFUSALS : 0;
             credit.set(granted);
-            mostBusy = granted > 0 ? size * 3 / 4 : Integer.MAX_VALUE;
+            mostBusy = granted > 0 ? Math.min(allowed, size * 3 / 4) : Integer.MAX_VALUE;
         }
     }
 

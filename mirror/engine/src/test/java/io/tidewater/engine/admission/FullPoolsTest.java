@@ -10,6 +10,8 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Queue;
 import java.util.Random;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -23,6 +25,8 @@ class FullPoolsTest {
         FullPools.Member member;
         FullPools.Hold hold;
         boolean isSlow;
+        boolean isRefusedByOwner;
+        long servedAt;
         long until;
     }
 
@@ -33,6 +37,14 @@ class FullPoolsTest {
     private final List<Connection> taken = new ArrayList<>();
     private Random random;
     private int roundTrip = 4;
+    /** With 1, owners refuse a query that finds 32 waiting. With less, one refuses this share of all. That costs a fifth of an answer. */
+    private double strictShare;
+
+    private double refusingUntil;
+    private long refusedByOwners;
+    /** Of each 100 ms, the client leaves answers unread for so long. */
+    private int clientsPause;
+
     private double slowShare;
     private double servedUntil;
     private long answered;
@@ -54,7 +66,7 @@ class FullPoolsTest {
 
     /** @param load with infinity, each connection asks again at once */
     private void offer(double load, int seconds) {
-        answered = refused = slowAnswered = cut = longestWait = 0;
+        answered = refused = refusedByOwners = slowAnswered = cut = longestWait = 0;
         for (long end = now + 1000L * seconds; now < end; now++) {
             if (Double.isInfinite(load)
                     ? due.size() < idle.size()
@@ -79,15 +91,28 @@ class FullPoolsTest {
         connection.member = connection.member == null ? pools.join("portal") : connection.member;
         connection.hold = connection.member.begin(Traffic.POOLED).orElse(null);
         connection.isSlow = random.nextDouble() < slowShare;
+        connection.isRefusedByOwner = strictShare > 0
+                && random.nextDouble() < strictShare
+                && (strictShare < 1 || waitingAtOwners() > Overload.MOST_WAITING);
         if (connection.hold == null) {
             refused++;
             connection.until = now + roundTrip;
+        } else if (connection.isRefusedByOwner) {
+            servedUntil += 0.2 / MOST_PER_MILLI;
+            // It passes the queue, but not the other refusals.
+            refusingUntil = Math.max(refusingUntil, (double) now) + 0.2 / MOST_PER_MILLI;
+            connection.until = (long) refusingUntil + roundTrip;
         } else if (connection.isSlow) {
             connection.until = now + SLOW_MILLIS;
         } else {
             servedUntil = Math.max(servedUntil, (double) now) + 1 / MOST_PER_MILLI;
-            connection.until = (long) servedUntil + random.nextInt(1, 30);
+            connection.servedAt = (long) servedUntil;
+            connection.until = connection.servedAt + random.nextInt(1, 30);
         }
+    }
+
+    private long waitingAtOwners() {
+        return taken.stream().filter(connection -> connection.servedAt > now).count();
     }
 
     private void advance(Connection connection) {
@@ -103,14 +128,19 @@ class FullPoolsTest {
             if (now < connection.until) {
                 return;
             }
-            answered++;
-            slowAnswered += connection.isSlow ? 1 : 0;
+            if (connection.isRefusedByOwner) {
+                connection.hold.noteRefusal();
+                refusedByOwners++;
+            } else {
+                answered++;
+                slowAnswered += connection.isSlow ? 1 : 0;
+            }
         } catch (PgException _) {
             cut++;
         }
         connection.hold.end();
         connection.hold = null;
-        connection.until = now + roundTrip;
+        connection.until = now + roundTrip + (now % 100 < clientsPause ? clientsPause - now % 100 : 0);
     }
 
     @ParameterizedTest
@@ -125,6 +155,86 @@ class FullPoolsTest {
         assertThat(longestWait).isLessThan(100);
         offer(0.5, 5);
         offer(0.5, 20);
+        assertThat(refused + cut).isZero();
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3})
+    void queriesThatOwnersWouldRefuseAreRefusedBeforeTheyCostAnything(long seed) {
+        start(seed, 128);
+        strictShare = 1;
+        offer(0.5, 20);
+
+        offer(3, 5);
+        offer(3, 30);
+
+        assertThat((double) answered).isGreaterThan(0.95 * MOST_PER_MILLI * 30_000);
+        assertThat(refusedByOwners).isLessThan(refused / 8);
+        assertThat(longestWait).isLessThan(100);
+
+        offer(0.5, 5);
+        offer(0.5, 20);
+        assertThat(refused + cut).isZero();
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3})
+    void sixTimesTooMuchLeavesNoQueueEither(long seed) {
+        start(seed, 128);
+        strictShare = 1;
+        offer(0.5, 20);
+
+        offer(6, 5);
+        offer(6, 30);
+
+        assertThat((double) answered).isGreaterThan(0.9 * MOST_PER_MILLI * 30_000);
+        assertThat(longestWait).isLessThan(100);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3})
+    void aFullPoolIsNoticedAlthoughItsClientPauses(long seed) {
+        start(seed, 128);
+        clientsPause = 45;
+        offer(0.5, 20);
+        assertThat(refused + cut).isZero();
+
+        offer(3, 15);
+        offer(3, 10);
+
+        assertThat(longestWait).isLessThan(200);
+    }
+
+    @Test
+    void aStatementIsRefusedUnreadOrNotAtAll() {
+        start(1, 128);
+        offer(3, 10);
+        FullPools.Member member = pools.join("portal");
+        var reads = new AtomicInteger();
+        int refusals = 0;
+
+        for (int i = 0; i < 20; i++) {
+            offer(3, 1);
+            try {
+                var _ = member.read(reads::incrementAndGet);
+            } catch (PgException _) {
+                refusals++;
+                continue;
+            }
+            offer(3, 1);
+            member.begin(Traffic.POOLED).orElseThrow().end();
+        }
+
+        assertThat(refusals).isPositive().isEqualTo(20 - reads.get());
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3})
+    void oneOwnersRefusalsTurnAwayNoOthersTenants(long seed) {
+        start(seed, 128);
+        strictShare = 1 / 8.0;
+        offer(0.9, 60);
+        assertThat(refusedByOwners).isPositive();
         assertThat(refused + cut).isZero();
     }
 

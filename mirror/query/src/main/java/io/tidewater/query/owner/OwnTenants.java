@@ -1,8 +1,5 @@
 package io.tidewater.query.owner;
 
-import java.util.function.Predicate;
-import java.util.HashSet;
-import java.util.Set;
 import io.tidewater.base.Environment;
 import io.tidewater.base.NodeContext;
 import io.tidewater.base.peer.QueryPeer;
@@ -10,12 +7,15 @@ import io.tidewater.base.peer.QueryPeers;
 import io.tidewater.base.peer.Standing;
 import io.tidewater.scan.index.BucketRanks;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 

@@ -198,10 +198,11 @@ public final class QueryRunner implements AutoCloseable {
     public PreparedQuery prepare(String statement, String query, List<PgType> declaredTypes) {
         StatementRun refused = shared.activity().begin(client, statement);
         try {
-            return patiently(() -> {
+            Supplier<PreparedQuery> reading = () -> patiently(() -> {
                 PreparedQuery prepared = describe(statement, query, declaredTypes);
                 return catchUpWithViews(prepared) ? describe(statement, query, declaredTypes) : prepared;
             });
+            return pooled == null ? reading.get() : pooled.read(reading);
         } catch (RuntimeException e) {
             refused.failed(e);
             refused.end(0);
@@ -521,6 +522,9 @@ public final class QueryRunner implements AutoCloseable {
             activity.finished();
             RuntimeException failure = e instanceof ReadException unreadable ? Failures.of(unreadable) : e;
             watch.end();
+            if (failure instanceof PgException error && error.state() == SqlState.INSUFFICIENT_RESOURCES) {
+                Optional.ofNullable(held.get()).ifPresent(FullPools.Hold::noteRefusal);
+            }
             record.failed(failure);
             record.end(0);
             throw failure;

@@ -1,6 +1,5 @@
 package io.tidewater.query.warm;
 
-import java.util.concurrent.Semaphore;
 import com.google.common.collect.Lists;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.tidewater.base.ClusterTls;
@@ -22,6 +21,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
@@ -67,6 +67,7 @@ public final class WarmUp implements AutoCloseable {
     private final Workload own;
     /** After their first round, the sessions leave half of the cores to the compiler. */
     private final Semaphore laterTurns = new Semaphore(Math.max(2, CORES / 2), true);
+
     private final SavedWorkload saved;
     private final ScheduledExecutorService saver = Threads.scheduler("workload", 1);
     private volatile long deadlineNanos;
@@ -130,7 +131,10 @@ public final class WarmUp implements AutoCloseable {
 
     private boolean isOver() {
         long late = environment.nanoTime() - deadlineNanos;
-        if (late > (isAble && hasBusyPeer && slowShare > 0.1 ? LIMIT_WHILE_SLOW.minus(LIMIT).toNanos() : 0)) {
+        if (late
+                > (isAble && hasBusyPeer && slowShare > 0.1
+                        ? LIMIT_WHILE_SLOW.minus(LIMIT).toNanos()
+                        : 0)) {
             ended = true;
         }
         return ended;

@@ -1,6 +1,5 @@
 package io.tidewater.query.owner;
 
-import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.base.ClusterConfig;
@@ -16,6 +15,7 @@ import io.tidewater.scan.index.BucketRanks;
 import io.tidewater.testkit.SeededEnvironment;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
