@@ -40,7 +40,7 @@ record GivenScan(List<Batch> batches, AtomicLong streamedRows) implements Scan {
             var strings = (BytesVector) column;
             if (strings.codes() != null) {
                 System.arraycopy(strings.codes(), 0, ints, 0, column.size());
-                return new BytesVector(strings.data(), strings.offsets(), ints, own);
+                return strings.withCodes(ints, own);
             }
             data = data.length < strings.data().length ? new byte[2 * strings.data().length] : data;
             System.arraycopy(strings.data(), 0, data, 0, strings.data().length);

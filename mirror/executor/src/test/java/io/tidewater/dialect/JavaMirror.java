@@ -228,20 +228,20 @@ final class JavaMirror extends DuckDbMirror {
                 .toList());
     }
 
-    /** Strings come as they are, with a dictionary for each batch, or with one for all. */
+    /** Strings come as they are, with a dictionary for each batch, or with one for all. Half of the dictionaries are codebooks. */
     private static List<ColumnVector> inSomeForm(List<ColumnVector> batches, int choice) {
         if (batches.isEmpty() || batches.getFirst() instanceof LongVector || choice % 3 == 0) {
             return batches;
         }
         return choice % 3 == 1
-                ? coded(batches)
+                ? coded(batches, choice % 2 == 0)
                 : batches.stream()
-                        .map(batch -> coded(List.of(batch)).getFirst())
+                        .map(batch -> coded(List.of(batch), choice % 2 == 0).getFirst())
                         .toList();
     }
 
     /** Most entries are in no row. */
-    private static List<ColumnVector> coded(List<ColumnVector> batches) {
+    private static List<ColumnVector> coded(List<ColumnVector> batches, boolean isCodebook) {
         var entries = new BytesVector.Builder(1);
         Map<ByteBuffer, Integer> known = new HashMap<>();
         List<int[]> codes = new ArrayList<>();
@@ -259,7 +259,7 @@ final class JavaMirror extends DuckDbMirror {
         BytesVector all = entries.build();
         return IntStream.range(0, batches.size())
                 .<ColumnVector>mapToObj(i -> new BytesVector(
-                        all.data(), all.offsets(), codes.get(i), batches.get(i).nulls()))
+                        all.data(), all.offsets(), codes.get(i), batches.get(i).nulls(), isCodebook ? all : null))
                 .toList();
     }
 

@@ -1,7 +1,6 @@
 package io.tidewater.executor.aggregate;
 
 import io.tidewater.dialect.plan.Aggregate;
-import io.tidewater.executor.vector.Representation;
 import io.tidewater.executor.vector.Vector;
 import io.tidewater.table.codec.ByteInput;
 import io.tidewater.table.codec.ByteOutput;
@@ -20,11 +19,8 @@ interface Accumulator {
         } else if (Totals.canKeep(call)) {
             return call.clauses().distinct() ? Optional.empty() : Optional.of(() -> new GrowingTotals(call));
         }
-        var result = Representation.of(call.type());
-        return function instanceof Extreme extreme
-                        && call.arguments().size() == 1
-                        && (result.isLong() || result == Representation.DECIMAL)
-                ? Optional.of(() -> new LongExtremes(extreme, result))
+        return function instanceof Extreme extreme && extreme.isOfLongs()
+                ? Optional.of(extreme::begin)
                 : Optional.empty();
     }
 
@@ -42,7 +38,7 @@ interface Accumulator {
         }
         return switch (function) {
             case FloatStatistic statistic -> Optional.of(() -> new GrowingStatistic(statistic));
-            case Picking picking -> Optional.of(() -> new BestRows(picking));
+            case Picking picking -> Optional.of(picking::begin);
             default -> Optional.empty();
         };
     }

@@ -1,6 +1,5 @@
 package io.tidewater.executor.aggregate;
 
-import io.tidewater.base.Work;
 import io.tidewater.dialect.collation.Collation;
 import io.tidewater.dialect.function.CollatedFunctions;
 import io.tidewater.dialect.plan.Aggregate;
@@ -8,9 +7,8 @@ import io.tidewater.dialect.plan.AggregateFunction;
 import io.tidewater.dialect.plan.Expr;
 import io.tidewater.dialect.type.Kind;
 import io.tidewater.executor.vector.ByteValues;
-import io.tidewater.executor.vector.LongValues;
+import io.tidewater.executor.vector.Representation;
 import io.tidewater.executor.vector.Vector;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -27,10 +25,15 @@ public final class Extreme implements Picking {
 
     private final boolean isOfStrings;
 
+    /** That of its only input, if that is mostly longs. */
+    private final @Nullable Representation longs;
+
     Extreme(Aggregate call, boolean greatest) {
         collation = collationOf(call).orElse(null);
         this.greatest = greatest;
         isOfStrings = call.type().is(Kind.TEXT) && call.arguments().size() == 1;
+        var result = Representation.of(call.type());
+        longs = call.arguments().size() == 1 && (result.isLong() || result == Representation.DECIMAL) ? result : null;
         keepsFirst = call.type().is(Kind.BPCHAR);
     }
 
@@ -55,20 +58,14 @@ public final class Extreme implements Picking {
         return greatest;
     }
 
+    /** Whether its state is a long for each group. */
+    boolean isOfLongs() {
+        return longs != null;
+    }
+
     @Override
-    public int[] pick(List<Vector> inputs, int[] groupOfRow, int groups) {
-        Vector keys = inputs.getLast();
-        int[] picked = GroupedRows.noRowForEach(groups);
-        if (keys instanceof LongValues longs && !keepsFirst) {
-            pickAmongLongs(longs, groupOfRow, picked);
-        } else {
-            for (int row = 0; row < groupOfRow.length; row++) {
-                if (!keys.isNull(row)) {
-                    picked[groupOfRow[row]] = better(keys, picked[groupOfRow[row]], row);
-                }
-            }
-        }
-        return picked;
+    public Accumulator begin() {
+        return longs != null ? new LongExtremes(this, longs) : new BestRows(this);
     }
 
     /** The one of two rows to pick. Either may be -1, for none. */
@@ -91,20 +88,5 @@ public final class Extreme implements Picking {
         return collation != null && keys instanceof ByteValues texts
                 ? texts.compare(row, (ByteValues) others, other, collation)
                 : keys.compare(row, others, other);
-    }
-
-    private void pickAmongLongs(LongValues keys, int[] groupOfRow, int[] picked) {
-        Work.charge((long) Long.BYTES * picked.length);
-        long[] least = new long[picked.length];
-        Arrays.fill(least, Long.MAX_VALUE);
-        long reversal = greatest ? -1 : 0;
-        for (int row = 0; row < groupOfRow.length; row++) {
-            long rank = keys.rank(row) ^ reversal;
-            int group = groupOfRow[row];
-            if (rank <= least[group] && !keys.isNull(row)) {
-                least[group] = rank;
-                picked[group] = row;
-            }
-        }
     }
 }

@@ -48,9 +48,7 @@ public final class ListSearch {
     /** The rows that equal a candidate. */
     public int[] select(Vector values) {
         Work.step(values.size());
-        if (values instanceof ByteValues texts && texts.hasFewEntries()) {
-            return Selections.without(texts.rowsWith(select(texts.entries())), texts.nulls());
-        } else if (finder != null
+        if (finder != null
                 || (values.size() > FEW && candidates.size() > (values instanceof ByteValues ? FEW_STRINGS : FEW))) {
             return lookedUp(values);
         }

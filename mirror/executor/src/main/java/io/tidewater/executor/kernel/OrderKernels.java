@@ -84,13 +84,7 @@ final class OrderKernels {
         }
         long first = below && !above ? Long.MIN_VALUE : limit + strict;
         long last = above && !below ? Long.MAX_VALUE : limit - strict;
-        int[] rows = Arena.atLeastInts(size);
-        int count = 0;
-        for (int row = 0; row < size; row += Long.SIZE) {
-            long bits = BulkLoops.best().within(values, row, Math.min(Long.SIZE, size - row), first, last - first);
-            count = BulkLoops.best().rowsOf(bits, row, rows, count);
-        }
-        return Selections.first(rows, count);
+        return Selections.whereWithin(values, size, first, last);
     }
 
     private static int[] ofBytes(Comparison comparison, ByteValues texts, ByteValues uniform) {

@@ -1,7 +1,5 @@
 package io.tidewater.executor.kernel;
 
-import static java.util.Objects.requireNonNull;
-
 import io.tidewater.executor.vector.Arena;
 import io.tidewater.executor.vector.ByteValues;
 import io.tidewater.executor.vector.LongValues;
@@ -28,34 +26,6 @@ final class Repeats {
     private Repeats(Operands distinct, int[] places) {
         this.distinct = distinct;
         this.places = places;
-    }
-
-    /** Null unless one operand has a small dictionary, and the others are uniform. Entries that no row holds are left out. */
-    static @Nullable Repeats inDictionary(Operands in) {
-        for (int i = 0; in.size() >= MIN_ROWS && i < in.count(); i++) {
-            if (in.get(i) instanceof ByteValues bytes && bytes.hasFewEntries() && in.areUniformExcept(i)) {
-                return byCodes(in, bytes);
-            }
-        }
-        return null;
-    }
-
-    private static Repeats byCodes(Operands in, ByteValues bytes) {
-        int[] codes = requireNonNull(bytes.codes());
-        int ofNull = bytes.entryCount();
-        int[] numbers = Arena.zeroInts(ofNull + 1);
-        int[] firstRows = Arena.zeroInts(ofNull + 1);
-        int[] places = Arena.ints(in.size());
-        int count = 0;
-        for (int row = 0; row < places.length; row++) {
-            int entry = bytes.isNull(row) ? ofNull : codes[row];
-            if (numbers[entry] == 0) {
-                firstRows[count] = row;
-                numbers[entry] = ++count;
-            }
-            places[row] = numbers[entry] - 1;
-        }
-        return new Repeats(in.take(Selections.first(firstRows, count)), places);
     }
 
     /** Finds most repeats. Null if there are few. */

@@ -29,9 +29,6 @@ final class TextKernels {
 
     /** The rows that pass a test which fails for no text. Null rows may be among them. */
     static int[] select(ByteValues texts, Utf8Spans.Reader test) {
-        if (texts.hasFewEntries()) {
-            return texts.rowsWith(select(texts.entries(), test));
-        }
         return Selections.whereTrue(measure(texts, test), texts.size());
     }
 

@@ -80,8 +80,7 @@ public final class VectorFunction {
         long held = Work.heldBytes();
         Work.charge((long) Long.BYTES * in.size());
         try {
-            Repeats repeats = Repeats.inDictionary(in);
-            return repeats == null ? compute(in) : repeats.spread(apply(repeats.distinct()));
+            return compute(in);
         } finally {
             Work.backTo(held);
         }

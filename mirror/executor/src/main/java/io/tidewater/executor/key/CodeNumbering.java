@@ -9,6 +9,7 @@ import io.tidewater.executor.vector.Representation;
 import io.tidewater.executor.vector.Selections;
 import io.tidewater.executor.vector.Vector;
 import io.tidewater.table.vector.Bits;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** Numbers strings by their codes alone, until some come that have another {@linkplain ByteValues#codebook codebook} or none. */
@@ -31,6 +32,7 @@ final class CodeNumbering implements ColumnNumbering {
     private int[] placeOf = {};
 
     private int count;
+    private boolean hadNews = true;
     private int numberOfNull = -1;
 
     /** Takes over, with the same numbers. */
@@ -53,8 +55,7 @@ final class CodeNumbering implements ColumnNumbering {
         int[] codes = requireNonNull(strings.codes());
         int[] nullRows = strings.nulls() == null ? Selections.none() : Selections.whereNull(strings, size);
         if (nullRows.length > 0) {
-            System.arraycopy(codes, 0, numbers, 0, size);
-            codes = numbers;
+            codes = Arrays.copyOf(codes, size);
             for (int row : nullRows) {
                 codes[row] = NULL_CODE;
             }
@@ -89,6 +90,9 @@ final class CodeNumbering implements ColumnNumbering {
         int[] known = places;
         int[] back = placeOf;
         int mask = back.length - 1;
+        if (!hadNews && areKnown(codes, size, numbers)) {
+            return;
+        }
         // Many rows may be new, so this has no branch, and no row waits for another.
         int[] missed = Arena.atLeastInts(2 * size);
         int missing = 0;
@@ -113,7 +117,20 @@ final class CodeNumbering implements ColumnNumbering {
             numbers[missed[i]] = number;
             next -= isNew;
         }
+        hadNews = next > count;
         count = next;
+    }
+
+    private boolean areKnown(int[] codes, int size, int[] numbers) {
+        int[] known = places;
+        int[] back = placeOf;
+        int off = 0;
+        for (int row = 0; row < size; row++) {
+            int number = known[codes[row] + 1] & (back.length - 1);
+            off |= back[number] ^ (codes[row] + 2);
+            numbers[row] = number;
+        }
+        return off == 0;
     }
 
     private BytesNumbering spelled() {

@@ -33,11 +33,8 @@ public final class GroupTable {
                 copies.add(varies || i >= numbered ? Appender.of(of, table.count()) : null);
             }
             Appender copy = copies.get(i);
-            for (int row = 0, next = before; copy != null && next < table.count(); row++) {
-                if (groups[row] == next) {
-                    copy.add(keys.get(i), row);
-                    next++;
-                }
+            if (copy != null) {
+                copy.addAll(keys.get(i).take(Groups.firstRows(groups, before, table.count())));
             }
         }
         return groups;

@@ -21,12 +21,17 @@ public record Groups(int[] ofRows, int[] firstRows) {
         }
         var table = new KeyTable();
         int[] ofRows = Selections.first(table.add(keys), size);
-        int[] firstRows = Arena.ints(table.count());
-        for (int row = 0, next = 0; next < firstRows.length; row++) {
-            firstRows[next] = row;
-            next += ofRows[row] == next ? 1 : 0;
+        return new Groups(ofRows, firstRows(ofRows, 0, table.count()));
+    }
+
+    /** The first row with each of a range of numbers, which have been given in the order of the rows. */
+    public static int[] firstRows(int[] numbers, int from, int to) {
+        int[] rows = Arena.ints(to - from);
+        for (int row = 0, next = from; next < to; row++) {
+            rows[next - from] = row;
+            next += numbers[row] == next ? 1 : 0;
         }
-        return new Groups(ofRows, firstRows);
+        return rows;
     }
 
     /** Its array of the rows' groups may be longer.

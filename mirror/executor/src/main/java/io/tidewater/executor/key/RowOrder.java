@@ -69,7 +69,9 @@ public final class RowOrder {
         Vector key = keys[index];
         if (key == null) {
             key = source.apply(index);
-            key = key instanceof ByteValues bytes && bytes.hasFewEntries() ? ranked(bytes) : key;
+            key = key instanceof ByteValues bytes && bytes.codes() != null && bytes.entryCount() <= bytes.size() / 2
+                    ? ranked(bytes)
+                    : key;
             keys[index] = key;
         }
         return key;

@@ -3,42 +3,16 @@ package io.tidewater.executor.operator;
 import io.tidewater.base.Work;
 import io.tidewater.dialect.plan.Slot;
 import io.tidewater.dialect.value.Footprint;
+import io.tidewater.executor.key.Groups;
+import io.tidewater.executor.key.KeyTable;
 import io.tidewater.executor.vector.Vector;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** A recursive common table, round by round. */
 final class Recursion implements Operator {
-    /** A row that a UNION has met. */
-    private static final class Seen {
-        private final List<Vector> columns;
-        private final int row;
-        private final int hash;
-
-        Seen(List<Vector> columns, int row, long hash) {
-            this.columns = columns;
-            this.row = row;
-            this.hash = (int) hash;
-        }
-
-        @Override
-        public boolean equals(Object other) {
-            return other instanceof Seen that
-                    && IntStream.range(0, columns.size())
-                            .allMatch(i -> columns.get(i).same(row, that.columns.get(i), that.row));
-        }
-
-        @Override
-        public int hashCode() {
-            return hash;
-        }
-    }
-
     /** A round costs about as much as a step does for so many rows. */
     private static final int ROWS_PER_ROUND = 256;
 
@@ -65,14 +39,14 @@ final class Recursion implements Operator {
     @Override
     public RowSet run(QueryRun run, RowSet outer, @Nullable Prefix prefix) {
         List<RowSet> rounds = new ArrayList<>();
-        Set<Seen> seen = new HashSet<>();
+        var seen = new KeyTable();
         long size = 0;
         for (Operator term = start; ; term = next) {
             RowSet made = term.run(run, outer, null);
             run.examine(made.size() + ROWS_PER_ROUND);
             Work.charge((long) Footprint.OBJECT * (slots.length + 1));
             RowSet round = made.withoutColumns().with(slots, made.columns(slots));
-            round = distinct ? unseen(round, seen) : round;
+            round = distinct && !round.isEmpty() ? unseen(round, seen) : round;
             if (round.isEmpty()) {
                 break;
             }
@@ -91,14 +65,13 @@ final class Recursion implements Operator {
         return Append.all(rounds, slots, outer);
     }
 
-    private RowSet unseen(RowSet round, Set<Seen> seen) {
-        Work.charge((long) Footprint.OBJECT * round.size());
+    private RowSet unseen(RowSet round, KeyTable seen) {
         List<Vector> columns = round.ownerKeys();
         Collections.addAll(columns, round.columns(slots));
-        long[] hashes = new long[round.size()];
-        columns.forEach(column -> column.hashInto(hashes));
-        return round.keep(IntStream.range(0, hashes.length)
-                .filter(row -> seen.add(new Seen(columns, row, hashes[row])))
-                .toArray());
+        int before = seen.count();
+        long bytes = seen.retainedBytes();
+        int[] numbers = seen.add(columns.isEmpty() ? List.of(RowSet.integers(round.owners())) : columns);
+        Work.charge(seen.retainedBytes() - bytes);
+        return round.keep(Groups.firstRows(numbers, before, seen.count()));
     }
 }

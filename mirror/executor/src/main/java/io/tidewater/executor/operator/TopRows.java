@@ -4,7 +4,6 @@ import io.tidewater.dialect.plan.Slot;
 import io.tidewater.dialect.plan.SortKey;
 import io.tidewater.executor.key.RowOrder;
 import io.tidewater.executor.vector.Appender;
-import io.tidewater.executor.vector.Arena;
 import io.tidewater.executor.vector.LongValues;
 import io.tidewater.executor.vector.Selections;
 import io.tidewater.executor.vector.Vector;
@@ -80,63 +79,38 @@ record TopRows(
         /** In ascending order, the rows that the keys from one on do not put at or behind the bound. */
         private int[] beforeBound(RowSet rows, int key, QueryRun run) {
             Vector values = keys.get(key).evaluate(rows, run);
-            if (allAreBehind(values, key)) {
-                return Selections.none();
-            }
-            int[] verdicts = compareWithBound(values, key);
-            int[] kept = Selections.whereAtMost(verdicts, key + 1 == keys.size() ? -1 : 0);
-            if (kept.length == 0 || key + 1 == comparable) {
+            int[] kept = upToBound(values, key);
+            int[] tied = Selections.where(at -> compare(values, kept[at], key) == 0, kept.length);
+            if (tied.length == 0 || (key + 1 == comparable && comparable < keys.size())) {
                 return kept;
             }
-            int[] tied = Selections.compose(kept, Selections.where(at -> verdicts[kept[at]] == 0, kept.length));
-            if (tied.length == 0) {
-                return kept;
-            }
-            for (int row : Selections.compose(tied, beforeBound(rows.keep(tied), key + 1, run))) {
-                verdicts[row] = -1;
-            }
-            return Selections.whereAtMost(verdicts, -1);
+            int[] winners = key + 1 == keys.size()
+                    ? Selections.none()
+                    : beforeBound(rows.keep(Selections.compose(kept, tied)), key + 1, run);
+            int[] losers = Selections.compose(tied, Selections.others(winners, tied.length));
+            return Selections.compose(kept, Selections.others(losers, kept.length));
         }
 
-        /** As they are in most blocks. False if that is not quickly seen. */
-        private boolean allAreBehind(Vector values, int key) {
-            if (!(values instanceof LongValues longs && bound.get(key) instanceof LongValues last)
-                    || longs.scale() != last.scale()
-                    || longs.nulls() != null
-                    || last.isNull(0)) {
-                return false;
-            }
-            long reversal = order.get(key).descending() ? -1 : 0;
-            long[] ranks = longs.ranks();
-            long first = Long.MAX_VALUE;
-            for (int row = 0, size = longs.size(); row < size; row++) {
-                first = Math.min(first, ranks[row] ^ reversal);
-            }
-            return first > (last.rank(0) ^ reversal);
-        }
-
-        /** For each row -1, 0 or 1. */
-        private int[] compareWithBound(Vector values, int key) {
-            SortKey direction = order.get(key);
-            Vector last = bound.get(key);
-            int[] verdicts = Arena.ints(values.size());
+        private int[] upToBound(Vector values, int key) {
             if (values instanceof LongValues longs
-                    && last instanceof LongValues limit
-                    && longs.scale() == limit.scale()
+                    && bound.get(key) instanceof LongValues last
+                    && longs.scale() == last.scale()
                     && longs.nulls() == null
-                    && !limit.isNull(0)) {
-                long reversal = direction.descending() ? -1 : 0;
-                long rank = limit.rank(0) ^ reversal;
-                for (int row = 0; row < verdicts.length; row++) {
-                    verdicts[row] = Long.compare(longs.rank(row) ^ reversal, rank);
-                }
-            } else {
-                for (int row = 0; row < verdicts.length; row++) {
-                    verdicts[row] = Integer.signum(
-                            values.compare(row, last, 0, direction.descending(), direction.nullsFirst()));
-                }
+                    && !last.isNull(0)) {
+                return order.get(key).descending()
+                        ? Selections.whereWithin(longs.ranks(), longs.size(), last.rank(0), Long.MAX_VALUE)
+                        : Selections.whereWithin(longs.ranks(), longs.size(), Long.MIN_VALUE, last.rank(0));
             }
-            return verdicts;
+            return Selections.where(row -> compare(values, row, key) <= 0, values.size());
+        }
+
+        private int compare(Vector values, int row, int key) {
+            return values.compare(
+                    row,
+                    bound.get(key),
+                    0,
+                    order.get(key).descending(),
+                    order.get(key).nullsFirst());
         }
 
         @Override

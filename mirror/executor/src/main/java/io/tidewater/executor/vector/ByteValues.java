@@ -10,8 +10,6 @@ import io.tidewater.dialect.value.ValueText;
 import io.tidewater.table.vector.Bits;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
-import java.util.List;
-import java.util.Objects;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -97,100 +95,6 @@ public final class ByteValues extends Vector {
                 representation, count, data, offsets, entryCount, entries, newNulls, overwritten, codebook);
     }
 
-    /** Whether work is saved by doing it for each entry rather than for each row. */
-    public boolean hasFewEntries() {
-        return codes != null && entryCount <= size / 2;
-    }
-
-    /** A row for each entry. */
-    public ByteValues entries() {
-        return new ByteValues(representation, entryCount, data, offsets, entryCount, null, null, overwritten, null);
-    }
-
-    /** The rows that hold one of these entries. Null rows may be among them. */
-    public int[] rowsWith(int[] entries) {
-        byte[] wanted = new byte[entryCount];
-        for (int entry : entries) {
-            wanted[entry] = 1;
-        }
-        int[] rows = Arena.ints(entries.length == 0 ? 0 : size);
-        int count = 0;
-        for (int row = 0; row < rows.length; row++) {
-            rows[count] = row;
-            count += wanted[entry(row)];
-        }
-        return Selections.first(rows, count);
-    }
-
-    /** It keeps each dictionary that is smaller than its rows, and so never needs more bytes than the parts have. */
-    static ByteValues join(List<Vector> parts, int size) {
-        var first = (ByteValues) parts.getFirst();
-        if (parts.stream().allMatch(part -> first.sharesDictionaryWith((ByteValues) part))) {
-            return joinCodes(parts, size);
-        }
-        var entries = new ByteAppender(parts.getFirst().representation, 0);
-        entries.reserveBytes(parts.stream()
-                .map(ByteValues.class::cast)
-                .mapToLong(part -> part.codes == null ? part.offsets[part.entryCount] - part.offsets[0] : 0)
-                .sum());
-        int[] codes = new int[size];
-        long[] nulls = Bits.allocate(size);
-        boolean coded = false;
-        int at = 0;
-        for (Vector each : parts) {
-            var part = (ByteValues) each;
-            boolean whole = part.codes == null || part.isSmallerThanItsRows();
-            for (int row = 0; row < part.size; row++) {
-                codes[at + row] = entries.size + (whole ? part.entry(row) : row);
-            }
-            for (int row : Selections.whereNull(part, part.size)) {
-                Bits.set(nulls, at + row);
-            }
-            entries.addAll(whole ? part.entries() : part);
-            coded |= whole && (part.codes != null || part.entryCount != part.size);
-            at += part.size;
-        }
-        ByteValues all = entries.vector();
-        return new ByteValues(
-                all.representation,
-                size,
-                all.data,
-                all.offsets,
-                all.size,
-                coded ? codes : null,
-                Bits.count(nulls) == 0 ? null : nulls);
-    }
-
-    @SuppressWarnings("ReferenceEquality") // A dictionary is known by its array.
-    private boolean sharesDictionaryWith(ByteValues other) {
-        return other.dictionaryCodes() != null && offsets == other.offsets && entryCount == other.entryCount;
-    }
-
-    private static ByteValues joinCodes(List<Vector> parts, int size) {
-        int[] codes = Arena.ints(size);
-        long[] nulls = Bits.allocate(size);
-        int at = 0;
-        for (Vector part : parts) {
-            System.arraycopy(Objects.requireNonNull(((ByteValues) part).codes), 0, codes, at, part.size);
-            for (int row : Selections.whereNull(part, part.size)) {
-                Bits.set(nulls, at + row);
-            }
-            at += part.size;
-        }
-        return ((ByteValues) parts.getFirst()).withCodes(size, codes, Bits.count(nulls) == 0 ? null : nulls);
-    }
-
-    private boolean isSmallerThanItsRows() {
-        if (entryCount <= size) {
-            return true;
-        }
-        long rowBytes = 0;
-        for (int row = 0; row < size; row++) {
-            rowBytes += end(row) - start(row);
-        }
-        return offsets[entryCount] - offsets[0] + (long) entryCount < rowBytes;
-    }
-
     /** Writes the first row of each stretch of rows that are not distinct, and gives their number. It has at least one row. */
     public int stretches(int[] firstRows) {
         firstRows[0] = 0;
@@ -263,17 +167,8 @@ public final class ByteValues extends Vector {
 
     @Override
     public void hashInto(long[] hashes) {
-        long[] ofEntries = null;
-        if (hasFewEntries()) {
-            ofEntries = new long[entryCount];
-            for (int entry = 0; entry < entryCount; entry++) {
-                ofEntries[entry] = Hashes.ofBytes(data, offsets[entry], offsets[entry + 1]);
-            }
-        }
         for (int row = 0; row < size; row++) {
-            long value = isNull(row)
-                    ? Hashes.OF_NULL
-                    : ofEntries != null ? ofEntries[entry(row)] : Hashes.ofBytes(data, start(row), end(row));
+            long value = isNull(row) ? Hashes.OF_NULL : Hashes.ofBytes(data, start(row), end(row));
             hashes[row] = Hashes.mix(hashes[row], value);
         }
     }

@@ -109,13 +109,18 @@ public final class Selections {
         if (booleans.size == 1) {
             return booleans.isNull(0) || values[0] == unwanted ? NONE : all(size);
         }
+        return without(whereWithin(values, size, 1 - unwanted, 1 - unwanted), booleans.nulls);
+    }
+
+    /** The rows whose long lies in a range, which may wrap around. */
+    public static int[] whereWithin(long[] values, int size, long first, long last) {
         int[] rows = Arena.atLeastInts(size);
         int count = 0;
         for (int row = 0; row < size; row += Long.SIZE) {
-            long bits = BulkLoops.best().within(values, row, Math.min(Long.SIZE, size - row), 1 - unwanted, 0);
+            long bits = BulkLoops.best().within(values, row, Math.min(Long.SIZE, size - row), first, last - first);
             count = BulkLoops.best().rowsOf(bits, row, rows, count);
         }
-        return without(first(rows, count), booleans.nulls);
+        return first(rows, count);
     }
 
     public static int[] where(IntPredicate test, int size) {
@@ -124,17 +129,6 @@ public final class Selections {
         for (int row = 0; row < size; row++) {
             rows[count] = row;
             count += test.test(row) ? 1 : 0;
-        }
-        return first(rows, count);
-    }
-
-    /** The rows whose small number is no greater than a limit. */
-    public static int[] whereAtMost(int[] numbers, int limit) {
-        int[] rows = Arena.atLeastInts(numbers.length);
-        int count = 0;
-        for (int row = 0; row < numbers.length; row++) {
-            rows[count] = row;
-            count += (numbers[row] - limit - 1) >>> 31;
         }
         return first(rows, count);
     }

@@ -52,10 +52,7 @@ public abstract sealed class Vector permits LongValues, WideDecimals, ByteValues
         for (Vector part : parts) {
             size += part.size;
         }
-        if (size > 0 && parts.getFirst() instanceof ByteValues) {
-            return ByteValues.join(parts, size);
-        }
-        var appender = Appender.of(representation, size);
+        var appender = Appender.sharingStrings(representation, size);
         parts.forEach(appender::addAll);
         return appender.vector();
     }
