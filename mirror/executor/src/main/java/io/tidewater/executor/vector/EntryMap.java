@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
  * cost goes by those entries, however many others the dictionary has. Null counts as one more entry.
  */
 public final class EntryMap {
-    private static final int FIRST_PLACES = 64;
+    private static final int FIRST_PLACES = Long.SIZE;
 
     /** An entry is looked for at its own code first, so few are displaced while most places are free. */
     private static final int PLACES_PER_ENTRY = 4;
@@ -49,6 +49,9 @@ public final class EntryMap {
     public void map(Codes values, int[] numbers, UnaryOperator<int[]> numbersOf) {
         enter(values);
         int[] codes = values.codes();
+        if (used == 0 && values.nulls() == null && values.entryCount() <= FIRST_PLACES) {
+            numberFew(values, numbersOf);
+        }
         int from = values.nulls() == null ? mapKnown(codes, 0, values.size(), numbers) : 0;
         if (from == values.size()) {
             return;
@@ -86,6 +89,25 @@ public final class EntryMap {
         }
         for (int i = 0; i < openCount; i++) {
             numbers[open[i]] = given[numbers[open[i]] - NEW];
+        }
+    }
+
+    /** For a small new dictionary, such as a CASE makes for each block. All its rows would be missed. */
+    private void numberFew(Codes values, UnaryOperator<int[]> numbersOf) {
+        int[] codes = values.codes();
+        int[] fresh = Arena.atLeastInts(values.entryCount());
+        long met = 0;
+        for (int row = 0; row < values.size() && used < values.entryCount(); row++) {
+            if ((met >>> codes[row] & 1) == 0) {
+                met |= 1L << codes[row];
+                fresh[used++] = row;
+            }
+        }
+        forget();
+        int[] given = used == 0 ? fresh : numbersOf.apply(Selections.first(fresh, used));
+        dictionary = values.dictionary();
+        for (int i = 0; i < used; i++) {
+            places[codes[fresh[i]]] = placeFor(codes[fresh[i]], given[i]);
         }
     }
 
