@@ -16,7 +16,8 @@ final class JavaLimit {
 
     private final Thread thread = Thread.currentThread();
     private final long processorAtStart = THREADS.getCurrentThreadCpuTime();
-    private long limitNanos;
+    private final long limitNanos;
+    private long streamedRows;
     private boolean isLarge;
     private boolean readsMuch;
 
@@ -25,21 +26,25 @@ final class JavaLimit {
     }
 
     void allowForStreamed(long rows) {
-        limitNanos += Math.min(rows, Integer.MAX_VALUE) * NANOS_PER_STREAMED_ROW;
+        streamedRows += Math.min(rows, Integer.MAX_VALUE);
     }
 
     void expect(long nanos) {
         readsMuch |= nanos >= Seat.SMALL_NANOS;
     }
 
-    /** Never on another thread. */
-    boolean isUp() {
+    /**
+     * Never on another thread.
+     *
+     * @param rowsRead so far. Opening a join's scans reads all sides but one, and another route would have to do the same.
+     */
+    boolean isUp(long rowsRead) {
         if (!thread.equals(Thread.currentThread())) {
             return false;
         }
         long usedNanos = THREADS.getCurrentThreadCpuTime() - processorAtStart;
         isLarge |= usedNanos >= SMALL_NANOS;
-        return usedNanos > limitNanos;
+        return usedNanos > limitNanos + Math.max(streamedRows, rowsRead) * NANOS_PER_STREAMED_ROW;
     }
 
     boolean hasProvedLarge() {

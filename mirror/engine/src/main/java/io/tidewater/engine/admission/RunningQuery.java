@@ -294,7 +294,7 @@ public final class RunningQuery implements Cancellation {
         }
         if (stint.isDue()) {
             JavaLimit limit = javaLimit;
-            if (limit != null && limit.isUp()) {
+            if (limit != null && limit.isUp(bill.totals().rows())) {
                 throw new TrialOver();
             }
             stint.report();
