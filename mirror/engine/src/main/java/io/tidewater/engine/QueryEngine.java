@@ -200,6 +200,10 @@ public final class QueryEngine implements AutoCloseable {
         return admission.<T>inJavaAsHeavy(query, task);
     }
 
+    public int threadsForLarge() {
+        return admission.threadsForLarge();
+    }
+
     /** Whether it answers so many small queries that large work must leave them room. */
     public boolean servesDashboards() {
         return admission.servesDashboards();

@@ -106,7 +106,7 @@ public final class Admission implements AutoCloseable {
     }
 
     /** More would only wait for each other's places, and each must find a grouping's groups anew. */
-    int threadsForLarge() {
+    public int threadsForLarge() {
         return Math.clamp(Math.round(backlog.share()), 1, Math.max(1, CORES / 2));
     }
 

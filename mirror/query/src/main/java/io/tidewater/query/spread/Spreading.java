@@ -53,8 +53,11 @@ public final class Spreading {
     private static final Duration MISTAKES_LAST = Duration.ofMinutes(5);
     private static final int MOST_REMEMBERED = 4096;
 
-    /** The others would first have to fetch a tenant that this node keeps, so its run must be so many times as large. */
-    private static final int KEPT_FACTOR = 256;
+    /**
+     * The others would first have to fetch a tenant that this node keeps, so its run must be so many times as large, for each thread that
+     * it would get here.
+     */
+    private static final int KEPT_FACTOR = 32;
 
     /** The classes of SQLSTATE that the whole query would meet too: a shutdown, the store and old snapshots. */
     private static final Set<String> FINAL_ERRORS = Set.of("57", "58", "72");
@@ -215,7 +218,8 @@ public final class Spreading {
             List<Round> rounds = Rounds.choose(plan, sizes, 1 + working.size(), leastRows);
             if (!rounds.isEmpty()
                     && !working.isEmpty()
-                    && rounds.stream().allMatch(round -> round.divided() / KEPT_FACTOR < leastRows)
+                    && rounds.stream()
+                            .allMatch(round -> round.divided() / KEPT_FACTOR / engine.threadsForLarge() < leastRows)
                     && sizes.isTenantKept()) {
                 working = Map.of();
                 rounds = Rounds.choose(plan, sizes, 1, leastRows);
