@@ -10,9 +10,9 @@ import org.jspecify.annotations.Nullable;
 /** One column of the page that a {@link PageReader} has open. Rows are counted from the start of their block. */
 public final class PackedColumn {
     /** Room for a block's numbers, which a reader's columns share. */
-    record Scratch(long[] first, long[] second) {
+    record Scratch(long[] first, long[] second, long[] whole) {
         Scratch() {
-            this(new long[Blocks.ROWS], new long[Blocks.ROWS]);
+            this(new long[Blocks.ROWS], new long[Blocks.ROWS], new long[Blocks.ROWS]);
         }
     }
 
@@ -173,9 +173,15 @@ public final class PackedColumn {
         }
     }
 
-    private static void unpack(PackedNumbers from, int block, int @Nullable [] chosen, int count, long[] into, int at) {
+    private void unpack(PackedNumbers from, int block, int @Nullable [] chosen, int count, long[] into, int at) {
         if (chosen == null) {
             from.unpack(block, into, at);
+        } else if (from.isQuickerWhole(block, count)) {
+            long[] whole = scratch.whole;
+            from.unpack(block, whole, 0);
+            for (int i = 0; i < count; i++) {
+                into[at + i] = whole[chosen[i]];
+            }
         } else {
             from.gather(block, chosen, count, into, at);
         }

@@ -99,7 +99,7 @@ public final class PageReader {
 
     /** The heap that its buffers take. */
     public long retainedBytes() {
-        long bytes = frontRoom.bytes.length + 2L * Long.BYTES * Blocks.ROWS;
+        long bytes = frontRoom.bytes.length + 3L * Long.BYTES * Blocks.ROWS;
         for (Slot slot : slots) {
             bytes += slot.room.bytes.length + slot.packed.retainedBytes();
         }
