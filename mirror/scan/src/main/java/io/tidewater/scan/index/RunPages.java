@@ -85,7 +85,9 @@ public final class RunPages {
                     }
                     Directory directory = part.directory();
                     BoundsOfPages.Integers labels = requireNonNull(directory.integerBounds(Labels.LABEL.id()));
-                    for (int page = labels.firstReaching(label), end = labels.firstAbove(label); page < end; page++) {
+                    for (int page = labels.firstReaching(label);
+                            page < directory.pageCount() && labels.least(page) <= label;
+                            page++) {
                         into.add(run, part, directory, page);
                     }
                 }

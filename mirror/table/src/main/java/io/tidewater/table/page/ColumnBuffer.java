@@ -27,6 +27,8 @@ public final class ColumnBuffer {
     /** A view shows the codes beyond the rows too, so those must not be another table's. */
     private @Nullable StringTable tableOfRest;
 
+    private int codesWritten;
+
     private byte[] data = {};
     private int[] offsets = {0};
 
@@ -334,11 +336,13 @@ public final class ColumnBuffer {
     /** Adds rows, whose codes the caller writes to the array. */
     public int[] addCodes(StringTable of, int count) {
         if (!of.equals(tableOfRest)) {
-            Arrays.fill(codes, 0);
+            Arrays.fill(codes, 0, codesWritten, 0);
+            codesWritten = 0;
             tableOfRest = of;
         }
         table = of;
         size += count;
+        codesWritten = Math.max(codesWritten, size);
         if (size > codes.length) {
             codes = Arrays.copyOf(codes, Math.max(size, 2 * codes.length));
         }

@@ -38,6 +38,7 @@ public final class Directory {
     private final int[] chunkEnds;
 
     private final BoundsOfPages[] bounds;
+    private final int[] boundedIds;
 
     /** By the place of each column that some pages look up, that of its base. */
     private final Map<Integer, Integer> bases;
@@ -61,6 +62,7 @@ public final class Directory {
         largePages = IntStream.range(0, rows.length).filter(this::isLarge).toArray();
         chunkEnds = ends.build().toArray();
         bounds = in.readList(() -> BoundsOfPages.read(in, rows.length)).toArray(BoundsOfPages[]::new);
+        boundedIds = Arrays.stream(bounds).mapToInt(each -> each.columnId).toArray();
         Map<Integer, Integer> places = new HashMap<>();
         while (in.remaining() > 0) {
             places.put(placeOf(in.readVarInt()), placeOf(in.readVarInt()));
@@ -216,11 +218,7 @@ public final class Directory {
     }
 
     private @Nullable BoundsOfPages boundsOf(int columnId) {
-        for (BoundsOfPages each : bounds) {
-            if (each.columnId == columnId) {
-                return each;
-            }
-        }
-        return null;
+        int place = Ints.indexOf(boundedIds, columnId);
+        return place < 0 ? null : bounds[place];
     }
 }

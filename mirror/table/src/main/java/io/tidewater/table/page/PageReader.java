@@ -22,9 +22,7 @@ public final class PageReader {
     /** Copying so many bytes costs about what the reads of a few columns do. */
     private static final int MOST_WHOLE_BYTES = 32 << 10;
 
-    private static final int MOST_SHARED_BYTES = 32 << 10;
-
-    /** Ranges of parts that readers have verified. Nobody writes to their arrays. */
+    /** Ranges of parts that readers have verified. What they hold never changes. */
     public interface Shared {
         byte @Nullable [] get(Directory part, int offset, int length);
 
@@ -193,12 +191,23 @@ public final class PageReader {
         if (length == 0) {
             return false;
         }
-        if (whole && isIntact(requireNonNull(front), from, length)) {
-            slot.packed.view(front, from, rows);
+        if (whole && isIntactInFront(directory.length(page) + BitFields.SLACK + place, from, length)) {
+            slot.packed.view(requireNonNull(front), from, rows);
         } else {
             slot.packed.view(read(source, offset + from, length, length, slot.room), 0, rows);
         }
         return true;
+    }
+
+    /** A shared array has a byte for each chunk after its end, which the first reader to verify that chunk sets. */
+    private boolean isIntactInFront(int mark, int from, int length) {
+        byte[] bytes = requireNonNull(front);
+        if (shared == null) {
+            return isIntact(bytes, from, length);
+        } else if (bytes[mark] == 0 && isIntact(bytes, from, length)) {
+            bytes[mark] = 1;
+        }
+        return bytes[mark] != 0;
     }
 
     private int chunkEnd(int place) {
@@ -207,12 +216,17 @@ public final class PageReader {
 
     /** Reads a range, whose first so many bytes end with their checksum. */
     private byte[] read(PartSource source, int offset, int length, int checked, Room room) {
-        if (shared == null || length > MOST_SHARED_BYTES) {
+        if (shared == null || length > MOST_WHOLE_BYTES) {
             return verified(source, offset, length, checked, room.atLeast(length + BitFields.SLACK));
         }
         byte[] bytes = shared.get(source.directory(), offset, length);
         if (bytes == null) {
-            bytes = verified(source, offset, length, checked, new byte[length + BitFields.SLACK]);
+            bytes = verified(
+                    source,
+                    offset,
+                    length,
+                    checked,
+                    new byte[length + BitFields.SLACK + source.directory().columnCount()]);
             shared.put(source.directory(), offset, length, bytes);
         }
         return bytes;

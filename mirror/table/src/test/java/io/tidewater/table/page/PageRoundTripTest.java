@@ -23,7 +23,9 @@ import io.tidewater.table.vector.RowBlock;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
 import java.util.function.IntFunction;
@@ -280,6 +282,48 @@ class PageRoundTripTest {
             bytes[at] ^= 0x10;
             assertThatThrownBy(() -> written.firstPage().read(COLUMNS)).isInstanceOf(CorruptDataException.class);
             bytes[at] ^= 0x10;
+        }
+    }
+
+    @Test
+    void readersThatShareAPageReadItOnceAndEachNoticesItsDamage() {
+        RowBlock block = new RandomRows(3).block(20);
+        Written written = write(COLUMNS, List.of(block));
+        byte[] bytes = written.file.bytes();
+        for (int at = 0; at < written.source(_ -> null).directory().length(0); at++) {
+            var shared = new SharedRanges();
+            bytes[at] ^= 0x10;
+            for (int readers = 0; readers < 2; readers++) {
+                PageReader reader = written.firstPage();
+                reader.shareWith(shared);
+                assertThatThrownBy(() -> reader.read(COLUMNS)).isInstanceOf(CorruptDataException.class);
+            }
+            bytes[at] ^= 0x10;
+        }
+        var shared = new SharedRanges();
+        List<PageReader> readers = List.of(written.firstPage(), written.firstPage());
+        for (PageReader reader : readers) {
+            reader.shareWith(shared);
+            assertThat(reader.read(COLUMNS).columns())
+                    .map(vector -> valuesOf(vector))
+                    .isEqualTo(block.columns().stream()
+                            .map(vector -> valuesOf(vector))
+                            .toList());
+            Arrays.fill(bytes, (byte) 0);
+        }
+    }
+
+    private static final class SharedRanges implements PageReader.Shared {
+        private final Map<ByteRange, byte[]> ranges = new HashMap<>();
+
+        @Override
+        public byte[] get(Directory part, int offset, int length) {
+            return ranges.get(new ByteRange(offset, offset + length));
+        }
+
+        @Override
+        public void put(Directory part, int offset, int length, byte[] bytes) {
+            ranges.put(new ByteRange(offset, offset + length), bytes);
         }
     }
 
