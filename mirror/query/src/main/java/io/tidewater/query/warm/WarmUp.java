@@ -43,7 +43,7 @@ public final class WarmUp implements AutoCloseable {
     /** From when the node can answer. */
     private static final Duration LIMIT = Duration.ofSeconds(15);
     /** The same while over a tenth of a busy peer's queries are slow here. Its clients would overload it. */
-    private static final Duration LIMIT_WHILE_SLOW = Duration.ofSeconds(45);
+    private static final Duration LIMIT_WHILE_SLOW = Duration.ofSeconds(30);
     /** Building the tails of a busy mirror takes a while. */
     private static final Duration LIMIT_UNTIL_ABLE = Duration.ofSeconds(60);
 
