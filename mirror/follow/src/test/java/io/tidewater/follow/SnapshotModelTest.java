@@ -21,6 +21,7 @@ import io.tidewater.table.filter.Filter;
 import io.tidewater.table.filter.SemiJoin;
 import io.tidewater.table.filter.TopN;
 import io.tidewater.table.metalog.ChangeColumns;
+import io.tidewater.table.parquet.ParquetWriter;
 import io.tidewater.table.schema.Column;
 import io.tidewater.table.schema.TableSchema;
 import io.tidewater.table.schema.Value;
@@ -292,7 +293,7 @@ class SnapshotModelTest {
             Filter filter = tables.filter(source.columns, 2);
             ScanRequest request = source.request(filter, null, List.of());
             List<List<Value>> rows = new ArrayList<>();
-            for (Split share : snapshot.plan(request).divided(1 + random.nextInt(4))) {
+            for (Split share : divided(snapshot.plan(request), 1 + random.nextInt(4))) {
                 rows.addAll(Scans.rows(peer.open(SplitCodec.decode(SplitCodec.encode(share)), Cancellation.NONE)));
             }
             assertSame(rows, source.passing(filter), source.columns, request);
@@ -360,5 +361,33 @@ class SnapshotModelTest {
         ScanRequest request(Filter filter, TopN topN, List<SemiJoin> semiJoins) {
             return new ScanRequest(table.id(), feed, Scans.ids(columns), filter, topN, semiJoins);
         }
+    }
+
+    /** Splits of about so many row groups each, which together yield the whole's rows. */
+    private static List<Split> divided(Split whole, int groupsEach) {
+        List<Split> splits = new ArrayList<>();
+        List<Split.Slice> share = new ArrayList<>();
+        int room = groupsEach;
+        for (Split.Slice slice : whole.slices()) {
+            int first = slice.firstGroup();
+            int left = (int) Math.ceilDiv(slice.rows(), ParquetWriter.ROW_GROUP_ROWS);
+            while (left > room) {
+                if (room > 0) {
+                    share.add(new Split.Slice(slice.part(), first, first + room));
+                }
+                splits.add(whole.with(share));
+                share = new ArrayList<>();
+                first += room;
+                left -= room;
+                room = groupsEach;
+            }
+            // Long strings make groups short, so a file may have more of them than its rows suggest.
+            share.add(new Split.Slice(slice.part(), first, slice.endGroup()));
+            room -= left;
+        }
+        if (!share.isEmpty()) {
+            splits.add(whole.with(share));
+        }
+        return splits;
     }
 }

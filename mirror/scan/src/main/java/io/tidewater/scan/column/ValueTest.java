@@ -125,16 +125,6 @@ public final class ValueTest {
             table = coded;
             codes = new int[REMEMBERED_CODES];
         }
-        if (coded != null && values.nulls() == null) {
-            int[] given = values.codes();
-            int[] known = codes;
-            for (int i = 0; i < count; i++) {
-                int entry = known[(given[i] + 1) & (REMEMBERED_CODES - 1)];
-                rows[kept] = rows[i];
-                kept += entry >>> 1 == given[i] + 1 ? entry & 1 : remembered(strings, values, i);
-            }
-            return kept;
-        }
         for (int i = 0; i < count; i++) {
             rows[kept] = rows[i];
             if (!values.isNull(i)) {

@@ -2,6 +2,7 @@ package io.tidewater.scan.page;
 
 import io.tidewater.scan.column.ValueTest;
 import io.tidewater.scan.column.Verdict;
+import io.tidewater.scan.tail.TailWindow;
 import io.tidewater.table.page.ColumnBuffer;
 import io.tidewater.table.schema.Column;
 
@@ -19,8 +20,12 @@ interface Block {
     }
 
     /** What is known without reading any values. */
-    Verdict verdict(Column column, ValueTest test);
+    default Verdict verdict(Column column, ValueTest test) {
+        return Verdict.SOME;
+    }
 
-    /** The piece of the tail that a row is in, as {@link io.tidewater.scan.tail.TailWindow} counts them. */
-    int pieceOf(int row);
+    /** The piece of the tail that a row is in, as {@link TailWindow} counts them. */
+    default int pieceOf(int row) {
+        return TailWindow.OF_FILE;
+    }
 }

@@ -7,7 +7,6 @@ import io.tidewater.table.page.ColumnBuffer;
 import io.tidewater.table.schema.Column;
 import io.tidewater.table.schema.ValueOrder;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 
 /** A {@link Predicate} for one thread's blocks. Each term reads only the rows that the terms before it have left. */
@@ -67,8 +66,8 @@ sealed interface BlockFilter {
 
     final class Any implements BlockFilter {
         private final List<BlockFilter> terms;
+        private final HiddenRows failed = new HiddenRows();
         private int[] tried = {};
-        private boolean[] passed = {};
 
         Any(List<BlockFilter> terms) {
             this.terms = terms;
@@ -76,24 +75,15 @@ sealed interface BlockFilter {
 
         @Override
         public int retain(Block block, int[] rows, int count, Buffers buffers) {
+            failed.setAll(true);
             tried = tried.length < count ? new int[count] : tried;
-            passed = passed.length < count ? new boolean[count] : passed;
-            Arrays.fill(passed, 0, count, false);
             for (BlockFilter term : terms) {
                 System.arraycopy(rows, 0, tried, 0, count);
-                for (int i = 0, found = 0, all = term.retain(block, tried, count, buffers); found < all; i++) {
-                    if (rows[i] == tried[found]) {
-                        passed[i] = true;
-                        found++;
-                    }
+                for (int i = 0, all = term.retain(block, tried, count, buffers); i < all; i++) {
+                    failed.show(tried[i]);
                 }
             }
-            int kept = 0;
-            for (int i = 0; i < count; i++) {
-                rows[kept] = rows[i];
-                kept += passed[i] ? 1 : 0;
-            }
-            return kept;
+            return failed.retainOthers(rows, count);
         }
     }
 }

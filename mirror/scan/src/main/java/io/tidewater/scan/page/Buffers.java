@@ -53,7 +53,6 @@ final class Buffers {
     final int[] maskedRows = new int[Blocks.ROWS];
 
     final HiddenRows hidden = new HiddenRows();
-    final int[] places = new int[Blocks.ROWS];
     final Stretches stretches = new Stretches();
     final int[] found = new int[Blocks.ROWS];
     final int[] otherRows = new int[Blocks.ROWS];

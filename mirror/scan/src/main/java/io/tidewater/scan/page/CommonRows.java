@@ -2,9 +2,6 @@ package io.tidewater.scan.page;
 
 import io.tidewater.scan.Batch;
 import io.tidewater.scan.Scan;
-import io.tidewater.scan.column.ValueTest;
-import io.tidewater.scan.column.Verdict;
-import io.tidewater.scan.tail.TailWindow;
 import io.tidewater.table.page.Blocks;
 import io.tidewater.table.page.ColumnBuffer;
 import io.tidewater.table.schema.Column;
@@ -20,16 +17,6 @@ public final class CommonRows {
         @Override
         public void read(Column column, int[] rows, int count, ColumnBuffer into) {
             into.append(columns.get(ids.indexOf(column.id())), rows, 0, count);
-        }
-
-        @Override
-        public Verdict verdict(Column column, ValueTest test) {
-            return Verdict.SOME;
-        }
-
-        @Override
-        public int pieceOf(int row) {
-            return TailWindow.OF_FILE;
         }
     }
 

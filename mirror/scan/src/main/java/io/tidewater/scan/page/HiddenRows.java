@@ -5,7 +5,7 @@ import io.tidewater.table.vector.Bits;
 import io.tidewater.table.vector.BulkLoops;
 import java.util.Arrays;
 
-/** The rows of one block that masks have ruled out. */
+/** The rows of one block that have been ruled out. */
 final class HiddenRows {
     static final int BYTES = Blocks.ROWS / Byte.SIZE;
 

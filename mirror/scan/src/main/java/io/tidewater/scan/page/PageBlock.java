@@ -2,7 +2,6 @@ package io.tidewater.scan.page;
 
 import io.tidewater.scan.column.ValueTest;
 import io.tidewater.scan.column.Verdict;
-import io.tidewater.scan.tail.TailWindow;
 import io.tidewater.table.page.Blocks;
 import io.tidewater.table.page.ChunkForm;
 import io.tidewater.table.page.ColumnBuffer;
@@ -40,23 +39,13 @@ final class PageBlock implements Block {
         if (stored.least(number) > labels[labels.length - 1] || stored.ceiling(number) < labels[0]) {
             return 0;
         }
+        Stretches stretches = buffers.stretches;
+        stretches.byValue(this, Labels.LABEL, ALL_ROWS, reader.rows(number), buffers);
         int count = 0;
-        if (stored.hasStretches(number) && stored.step(number) == 0) {
-            int[] ends = buffers.places;
-            for (int i = 0, all = stored.stretches(number, buffers.numbers, ends); i < all; i++) {
-                if (Arrays.binarySearch(labels, buffers.numbers[i]) >= 0) {
-                    int first = i == 0 ? 0 : ends[i - 1];
-                    System.arraycopy(ALL_ROWS, first, buffers.rows, count, ends[i] - first);
-                    count += ends[i] - first;
-                }
-            }
-            return count;
-        }
-        stored.unpack(number, buffers.numbers, 0);
-        for (int row = 0, all = reader.rows(number); row < all; row++) {
-            long label = buffers.numbers[row];
-            if (label >= labels[0] && label <= labels[labels.length - 1] && Arrays.binarySearch(labels, label) >= 0) {
-                buffers.rows[count++] = row;
+        for (int i = 0; i < stretches.size(); i++) {
+            if (Arrays.binarySearch(labels, stretches.codes[i]) >= 0) {
+                System.arraycopy(ALL_ROWS, stretches.starts[i], buffers.rows, count, stretches.length(i));
+                count += stretches.length(i);
             }
         }
         return count;
@@ -95,10 +84,5 @@ final class PageBlock implements Block {
         Verdict verdict =
                 test.covers(packed.numbers().least(number), packed.numbers().ceiling(number));
         return packed.hasNulls() ? verdict.and(Verdict.SOME) : verdict;
-    }
-
-    @Override
-    public int pieceOf(int row) {
-        return TailWindow.OF_FILE;
     }
 }

@@ -77,14 +77,14 @@ final class Stretches {
         return next;
     }
 
-    /** Divides them into neighbours in a file. */
+    /** Divides them into neighbours in a file, if the block stores them so, and else into single rows. */
     void byFileRow(Block block, int[] rows, int count, Buffers buffers) {
         if (block.storedStretches(IndexPages.ROW, 1, storedFileRows, storedFileRowEnds) == 0
                 || block.storedStretches(IndexPages.FILE, 0, storedFirsts, storedEnds) == 0) {
-            byFileRow(
-                    buffers.read(0, block, IndexPages.FILE, rows, count).numbers(),
-                    buffers.read(1, block, IndexPages.ROW, rows, count).numbers(),
-                    count);
+            System.arraycopy(buffers.tested(block, IndexPages.FILE, rows, count).numbers(), 0, codes, 0, count);
+            System.arraycopy(buffers.tested(block, IndexPages.ROW, rows, count).numbers(), 0, fileRows, 0, count);
+            size = PageBlock.choose(0, count, starts);
+            starts[size] = count;
             return;
         }
         int found = 0;
@@ -105,23 +105,6 @@ final class Stretches {
                 length++;
             }
             place += length;
-        }
-        starts[found] = count;
-        size = found;
-    }
-
-    private void byFileRow(long[] places, long[] numbers, int count) {
-        int found = 0;
-        long lastPlace = -1;
-        long next = 0;
-        for (int i = 0; i < count; i++) {
-            long differs = (places[i] ^ lastPlace) | (numbers[i] ^ next);
-            lastPlace = places[i];
-            next = numbers[i] + 1;
-            starts[found] = i;
-            codes[found] = lastPlace;
-            fileRows[found] = numbers[i];
-            found += (int) ((differs | -differs) >>> 63);
         }
         starts[found] = count;
         size = found;

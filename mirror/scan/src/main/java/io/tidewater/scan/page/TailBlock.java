@@ -1,7 +1,5 @@
 package io.tidewater.scan.page;
 
-import io.tidewater.scan.column.ValueTest;
-import io.tidewater.scan.column.Verdict;
 import io.tidewater.scan.tail.TailRows;
 import io.tidewater.table.page.ColumnBuffer;
 import io.tidewater.table.schema.Column;
@@ -11,11 +9,6 @@ record TailBlock(TailRows found, int first) implements Block {
     @Override
     public void read(Column column, int[] rows, int count, ColumnBuffer into) {
         found.read(column, first, rows, count, into);
-    }
-
-    @Override
-    public Verdict verdict(Column column, ValueTest test) {
-        return Verdict.SOME;
     }
 
     @Override

@@ -5,7 +5,6 @@ import com.google.common.collect.Lists;
 import io.tidewater.base.Work;
 import io.tidewater.scan.Batch;
 import io.tidewater.scan.FirstRows;
-import io.tidewater.scan.Scan;
 import io.tidewater.scan.ScanCounts;
 import io.tidewater.scan.column.DecodedColumn;
 import io.tidewater.scan.column.ValueSet;
@@ -76,7 +75,7 @@ public final class PageScan implements TableScan {
         for (PageSearch search : searches) {
             Split rest = search.rest(output);
             if (!rest.slices().isEmpty()) {
-                rests.add(scanOf(rest));
+                rests.add(scanOf(rest, caches, reading));
                 if (AwaitedIndexes.readsHistory(rest, parts(), caches)) {
                     rests.getLast().startAt(reading.storage().environment().nanoTime());
                 }
@@ -86,21 +85,13 @@ public final class PageScan implements TableScan {
                     * (1 + (double) rest.rows() / search.view().coveredRows());
         }
         for (Split other : others) {
-            rests.add(scanOf(new Split(other.table(), other.filter(), output, other.slices())));
+            rests.add(scanOf(new Split(other.table(), other.filter(), output, other.slices()), caches, reading));
             rows += rests.getLast().estimatedRows();
         }
         estimatedRows = Math.min(mostRows, (long) Math.ceil(rows));
     }
 
-    private SplitScan scanOf(Split split) {
-        return splitScan(split, caches, reading);
-    }
-
-    public static Scan scanOf(Split split, TableCaches caches, Reading reading) {
-        return splitScan(split, caches, reading);
-    }
-
-    private static SplitScan splitScan(Split split, TableCaches caches, Reading reading) {
+    public static SplitScan scanOf(Split split, TableCaches caches, Reading reading) {
         return new SplitScan(split, caches.view(split.table()), reading, ScanCounts.NONE);
     }
 

@@ -27,13 +27,6 @@ public record SplitRunner(TableCaches caches) {
                 new ScanCounts(files, pending, files, split.rows(), split.rows(), 0, 0));
     }
 
-    /** If the split looks up a few keys, starts to fetch all that it will need. */
-    public void prefetchKeys(Split split) {
-        if (KeyPrefetcher.suits(split)) {
-            new KeyPrefetcher(split, caches.view(split.table()), caches.storage()).start();
-        }
-    }
-
     /** The partial aggregate of a scan's rows, worked out on at most so many threads. */
     public static <T> T aggregate(Scan scan, PartialAggregate<T> aggregate, Environment environment, int threads) {
         return aggregate(scan.open(), aggregate, environment, threads);

@@ -56,34 +56,6 @@ public record Split(TableAt table, Predicate filter, List<Column> columns, List<
                         .toList());
     }
 
-    /** Splits of about so many row groups each, which together yield this one's rows. */
-    public List<Split> divided(int groupsEach) {
-        List<Split> splits = new ArrayList<>();
-        List<Slice> share = new ArrayList<>();
-        int room = groupsEach;
-        for (Slice slice : slices) {
-            int first = slice.firstGroup();
-            int left = (int) Math.ceilDiv(slice.rows(), ParquetWriter.ROW_GROUP_ROWS);
-            while (left > room) {
-                if (room > 0) {
-                    share.add(new Slice(slice.part(), first, first + room));
-                }
-                splits.add(with(share));
-                share = new ArrayList<>();
-                first += room;
-                left -= room;
-                room = groupsEach;
-            }
-            // Long strings make groups short, so a file may have more of them than its rows suggest.
-            share.add(new Slice(slice.part(), first, slice.endGroup()));
-            room -= left;
-        }
-        if (!share.isEmpty()) {
-            splits.add(with(share));
-        }
-        return splits;
-    }
-
     /** Files are sorted by their key, so a join's keys rule out whole blocks, however many they are. */
     private Predicate withKeyBeforeRanges(Predicate.All all) {
         List<Predicate> terms = new ArrayList<>(all.terms());

@@ -65,10 +65,6 @@ final class SearchedColumn {
         return tableId;
     }
 
-    int columnId() {
-        return columnId;
-    }
-
     void noteValue(Value value) {
         int bit = (int) Words.mix(value.hashCode()) & (REMEMBERED_VALUES - 1);
         if ((seen[bit >>> 6] & 1L << bit) == 0) {

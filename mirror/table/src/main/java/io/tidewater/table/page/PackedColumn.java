@@ -176,7 +176,7 @@ public final class PackedColumn {
     private void unpack(PackedNumbers from, int block, int @Nullable [] chosen, int count, long[] into, int at) {
         if (chosen == null) {
             from.unpack(block, into, at);
-        } else if (from.isQuickerWhole(block, count)) {
+        } else if (2 * count > Blocks.rows(rows, block)) {
             long[] whole = scratch.whole;
             from.unpack(block, whole, 0);
             for (int i = 0; i < count; i++) {

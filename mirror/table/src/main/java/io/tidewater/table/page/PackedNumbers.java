@@ -109,11 +109,6 @@ public final class PackedNumbers {
         }
     }
 
-    /** Whether so many rows had better be picked from all of the block than gathered. */
-    boolean isQuickerWhole(int block, int count) {
-        return form(block) == FLAT && 2 * count > Blocks.rows(rows, block);
-    }
-
     /** The values of the first so many of these rows, which ascend. */
     public void gather(int block, int[] chosen, int count, long[] into, int at) {
         int width = width(block);
