@@ -6,6 +6,7 @@ import io.tidewater.apply.jobs.JobRunner;
 import io.tidewater.apply.keys.KeyCache;
 import io.tidewater.apply.keys.KeyDisk;
 import io.tidewater.apply.tables.RewriteRunner;
+import io.tidewater.apply.work.Pace;
 import io.tidewater.apply.work.ThrottledStore;
 import io.tidewater.apply.work.Workbench;
 import io.tidewater.table.state.DeleteVectors;
@@ -21,6 +22,11 @@ import org.jspecify.annotations.Nullable;
 final class JobDuties {
     private static final Duration POLL = Duration.ofSeconds(1);
 
+    /** Nearly every job follows a change of the tables. One that is posted without is found later, or done by the committer. */
+    private static final Duration STILLNESS = Duration.ofMinutes(1);
+
+    private static final Duration POLL_WHILE_STILL = Duration.ofSeconds(10);
+
     private final Workbench bench;
     private final KeyCache keys;
     private final DeleteVectors vectors;
@@ -29,6 +35,10 @@ final class JobDuties {
     private final IndexLane firstLane;
     private final IndexLane secondLane;
     private final AtomicReference<@Nullable Object> firstLaneUser = new AtomicReference<>();
+    private final Pace stillness;
+    private final Pace compactionLooks;
+    private final Pace indexLooks;
+    private volatile @Nullable Object knownTables;
     private volatile boolean isIndexing;
 
     JobDuties(
@@ -43,6 +53,9 @@ final class JobDuties {
         this.vectors = vectors;
         this.state = state;
         runner = new JobRunner(bench, nodeName);
+        stillness = new Pace(bench.environment(), STILLNESS);
+        compactionLooks = new Pace(bench.environment(), POLL_WHILE_STILL);
+        indexLooks = new Pace(bench.environment(), POLL_WHILE_STILL);
         var throttled = new Workbench(bench, new ThrottledStore(bench));
         firstLane = new IndexLane(throttled, vectors, disk, state);
         secondLane = new IndexLane(throttled, vectors, disk, state);
@@ -58,7 +71,9 @@ final class JobDuties {
                 vectors,
                 onCommitter ? firstLane : secondLane,
                 Optional.of(keys).filter(_ -> onCommitter));
-        return runner.step(List.of(JobKind.COMPACTION), state.get().epoch(), onCommitter, work)
+        return (onCommitter || isDue(compactionLooks))
+                        && noted(runner.step(
+                                List.of(JobKind.COMPACTION), state.get().epoch(), onCommitter, work))
                 ? Duration.ZERO
                 : POLL.multipliedBy(onCommitter ? 4 : 2);
     }
@@ -67,9 +82,27 @@ final class JobDuties {
     Duration index() {
         boolean tried = state.get().tables().values().stream()
                         .anyMatch(table -> !table.indexes().isEmpty())
-                && indexOnStandby(true);
+                && isDue(indexLooks)
+                && noted(indexOnStandby(true));
         isIndexing = tried;
         return tried ? Duration.ZERO : POLL;
+    }
+
+    @SuppressWarnings("ReferenceEquality") // A version shares with the one before it whatever it leaves alone.
+    private boolean isDue(Pace looks) {
+        Object tables = state.get().tables();
+        if (tables != knownTables) {
+            knownTables = tables;
+            stillness.restart();
+        }
+        return !stillness.isDue() || looks.tick();
+    }
+
+    private boolean noted(boolean foundJob) {
+        if (foundJob) {
+            stillness.restart();
+        }
+        return foundJob;
     }
 
     /** The committer looks only while it has jobs, and those may outlast the last index. */

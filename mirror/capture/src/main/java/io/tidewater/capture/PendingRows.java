@@ -32,7 +32,8 @@ final class PendingRows {
 
     /** Takes how many rows the source has published, and its position. */
     void update(long publishedRows, Position through) {
-        if (poll.isDone() && environment.nanoTime() - nextPollNanos >= 0) {
+        // With nothing left to apply, the answer is known.
+        if (publishedRows != applied && poll.isDone() && environment.nanoTime() - nextPollNanos >= 0) {
             poll.join(); // Throws if it died of an Error.
             nextPollNanos = environment.nanoTime() + POLL_INTERVAL.toNanos();
             poll = CompletableFuture.runAsync(this::poll, environment.io());

@@ -135,6 +135,7 @@ final class AgreedReads {
             } else if (database == Database.APPLIED || follower.hasOldVersion(timeline)) {
                 lookIfPossible(timeline, database, options);
             }
+            wake(timeline, database == Database.LIVE && atHead, options);
             Served served = timeline.served(database);
             if (timeline.lostBecause().isPresent()) {
                 continue;
@@ -149,6 +150,14 @@ final class AgreedReads {
                 return located.get();
             }
         }
+    }
+
+    /** A read of {@code applied} too, since a user's rights go by {@code live}. */
+    private void wake(Timeline timeline, boolean hasLooked, ReadOptions options) {
+        if (follower.doze().isOn() && !hasLooked && byHead.hearsStore(Database.LIVE)) {
+            lookIfPossible(timeline, Database.LIVE, options);
+        }
+        follower.doze().wake();
     }
 
     private boolean needsStore(Timeline timeline, Database database, ReadOptions options) {

@@ -77,6 +77,7 @@ final class Follower {
     private final FollowerOptions options;
     private final Storage storage;
     private final RestoreGuard restoreGuard = new RestoreGuard();
+    private final Doze doze;
 
     private final Map<Database, MirrorSnapshot> confirmed = new ConcurrentHashMap<>();
     private final SharedWaits<Relay> relays;
@@ -105,6 +106,7 @@ final class Follower {
             boolean servesOldVersions) {
         this.environment = environment;
         relays = new SharedWaits<>(environment);
+        doze = new Doze(environment);
         this.store = store;
         this.mirror = mirror;
         retention = options.retention();
@@ -117,6 +119,10 @@ final class Follower {
 
     RestoreGuard restoreGuard() {
         return restoreGuard;
+    }
+
+    Doze doze() {
+        return doze;
     }
 
     Storage storage() {
@@ -352,7 +358,7 @@ final class Follower {
     /** Most polls find nothing, and then there is nothing to confirm. No read rests on them. */
     private void poll(Timeline timeline) {
         HeadCheck check = timeline.headCheck(Database.LIVE);
-        Finding finding = check.locate(UNHURRIED);
+        Finding finding = doze.isOn() ? check.locateFrugally(UNHURRIED) : check.locate(UNHURRIED);
         if (check.hasUnconfirmed() || check.sinceConfirmed().compareTo(IDLE_CONFIRMATION) >= 0) {
             confirm(timeline, Database.LIVE, finding, UNHURRIED);
         }

@@ -161,13 +161,22 @@ final class HeadCheck {
 
     /** Returns once the follower has every entry that existed when this call began, or the trail is lost. */
     Finding locate(Patience patience) {
+        return locate(patience, true);
+    }
+
+    /** The same with fewer requests, of which more follow one another. */
+    Finding locateFrugally(Patience patience) {
+        return locate(patience, false);
+    }
+
+    private Finding locate(Patience patience, boolean asksAhead) {
         long arrival;
         synchronized (this) {
             // All who arrive between two requests need the same ones, and so can wait as one.
             lastArrival = lastArrival > slots.lastSentAt ? lastArrival : ++events;
             arrival = lastArrival;
         }
-        await(slots, arrival, () -> locatedBefore > arrival, this::slotRequests, patience);
+        await(slots, arrival, () -> locatedBefore > arrival, () -> slotRequests(asksAhead), patience);
         synchronized (this) {
             return located;
         }
@@ -292,12 +301,12 @@ final class HeadCheck {
         return new NoAnswerException("the store does not answer" + cause, lastFailure);
     }
 
-    private List<Runnable> slotRequests() {
+    private List<Runnable> slotRequests(boolean asksAhead) {
         long sentAt = noteSent(slots);
         Moment asked = Moment.now(environment);
         long quiet = slots.lastSentNanos - headLearntNanos;
-        boolean entryIsDue = quiet > usualGapNanos * 2 / 5 && quiet < MAX_ENTRY_GAP_NANOS;
-        boolean behind = foundInARow > 1 && highestAsked <= headSlot();
+        boolean entryIsDue = asksAhead && quiet > usualGapNanos * 2 / 5 && quiet < MAX_ENTRY_GAP_NANOS;
+        boolean behind = foundInARow > (asksAhead ? 1 : 3) && highestAsked <= headSlot();
         int window = behind ? Math.min(2 * foundInARow, MAX_WINDOW) : entryIsDue ? 2 : 1;
         List<Runnable> requests = new ArrayList<>();
         for (long slot = headSlot() + 1; slot <= headSlot() + window; slot++) {

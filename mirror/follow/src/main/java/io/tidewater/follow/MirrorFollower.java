@@ -211,13 +211,25 @@ public final class MirrorFollower implements Mirror, AutoCloseable {
         }
     }
 
+    /** One round of the job that follows the metalog. Only in this one does a node begin to doze. */
+    void pollMetalog() {
+        long rows = follower.timeline().map(now -> now.history().totalRows()).orElse(0L);
+        boolean skips = agreeing.isPresent() && follower.doze().skipsPoll(rows);
+        followMetalog(isClient() || skips ? CLIENT_PERIOD : idlePeriod);
+    }
+
+    /** See {@link Doze}. */
+    public boolean isDozing() {
+        return follower.doze().isOn();
+    }
+
     public MirrorFollower startThreads() {
         loop("follow the metalog", () -> {
-            followMetalog(isClient() ? CLIENT_PERIOD : idlePeriod);
+            pollMetalog();
             environment.sleep(idlePeriod);
         });
         loop("follow the version log", () -> {
-            follower.followVersions(isClient() ? CLIENT_PERIOD : Duration.ZERO);
+            follower.followVersions(isClient() || isDozing() ? CLIENT_PERIOD : Duration.ZERO);
             environment.sleep(Comparators.max(VERSIONS_PERIOD, idlePeriod));
         });
 

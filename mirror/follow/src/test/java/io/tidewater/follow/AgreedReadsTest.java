@@ -31,6 +31,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -64,6 +65,57 @@ class AgreedReadsTest {
         Read right = guess.successor().orElseThrow();
         assertThat(right.snapshot().position().value()).isEqualTo(1);
         assertThat(right.confirm()).isTrue();
+    }
+
+    @Test
+    void aNodeThatNobodyReadsAsksTheStoreSeldomAndItsNextReadMissesNothing() {
+        publish();
+        MirrorFollower node = start("a", true);
+        var requests = new AtomicInteger();
+        store.follow((_, _) -> {
+            requests.incrementAndGet();
+            return Fault.NONE;
+        });
+        poll(node, Doze.AFTER.plusSeconds(1));
+        assertThat(requests.getAndSet(0)).isGreaterThan(300);
+
+        poll(node, Duration.ofSeconds(10));
+        assertThat(requests.get()).isBetween(20, 35);
+        publish();
+
+        assertThat(position(node)).isEqualTo(2);
+        requests.set(0);
+        assertThat(position(node)).isEqualTo(2);
+        assertThat(requests.get()).as("only the first read looks").isZero();
+        poll(node, Doze.AFTER.minusSeconds(1));
+        assertThat(node.isDozing()).isFalse();
+    }
+
+    @Test
+    void aChangedRowWakesANodeAndACommitWithoutRowsDoesNot() {
+        var key = new Column(KEY, "id", ColumnType.of(Kind.BIGINT), false);
+        written.define(new TableSchema(TABLE, 1, "public", "t", List.of(key), List.of(KEY)));
+        publish();
+        MirrorFollower node = start("a", true);
+        poll(node, Doze.AFTER.plusSeconds(1));
+
+        publish();
+        poll(node, Doze.PERIOD.multipliedBy(2));
+        assertThat(node.latest(Database.LIVE).orElseThrow().position().value()).isEqualTo(written.position());
+        assertThat(node.isDozing()).isTrue();
+
+        written.begin();
+        written.change(TABLE, "insert", Map.of(KEY, new Value.OfLong(1)));
+        written.publish(0);
+        poll(node, Doze.PERIOD.multipliedBy(2));
+        assertThat(node.isDozing()).isFalse();
+    }
+
+    private void poll(MirrorFollower node, Duration time) {
+        for (long start = environment.nanoTime(); environment.nanoTime() - start < time.toNanos(); ) {
+            node.pollMetalog();
+            environment.sleep(Duration.ofMillis(40));
+        }
     }
 
     @Test

@@ -121,10 +121,18 @@ public final class QueryNode implements Node {
         shedding = new Shedding(context, server, mirror, peers, this::ownReport, warmUp::rehearsesForBusyPeer);
         peers.announce(
                 Suppliers.memoizeWithExpiration(() -> backend.asOwner().announce(report().serving()), STANDING_AGE));
-        userWatch.scheduleWithFixedDelay(users::refresh, 0, 1, TimeUnit.SECONDS);
+        userWatch.scheduleWithFixedDelay(this::watchUsers, 0, 1, TimeUnit.SECONDS);
         var sweep = new FileSweep(store, users.views(), context.environment(), context.get(Settings.TABLES_RETENTION));
         long interval = sweep.interval().toMillis();
         sweeping.scheduleWithFixedDelay(sweep::run, interval, interval, TimeUnit.MILLISECONDS);
+    }
+
+    private void watchUsers() {
+        if (mirror.isDozing() && backend.activity().sessions().count() == 0) {
+            users.refreshSeldom();
+        } else {
+            users.refresh();
+        }
     }
 
     /**

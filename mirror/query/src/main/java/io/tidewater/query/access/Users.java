@@ -74,6 +74,7 @@ public final class Users {
     private final NewestAccess access;
     private final AtomicLong looks = new AtomicLong();
     private volatile boolean everRead;
+    private volatile boolean hasSkippedLook;
     private volatile Answer answer;
     private volatile Parted parted = new Parted(List.of(), Attributes.NONE);
 
@@ -163,6 +164,15 @@ public final class Users {
         return reading;
     }
 
+    /** In place of {@link #refresh} while no client is connected. It leaves out every other look, which the next client makes up for. */
+    public void refreshSeldom() {
+        if (everRead && !hasSkippedLook) {
+            hasSkippedLook = true;
+        } else {
+            refresh();
+        }
+    }
+
     /** Looks for changes to the users. */
     public void refresh() {
         // Counted from the request, since a slow reply says nothing of the time in between.
@@ -178,6 +188,7 @@ public final class Users {
             }
             answer = now;
             extraLook = newExtraLook();
+            hasSkippedLook = false;
             everRead = true;
             standstill.noteAnswer(asked);
             reading.succeeded();
@@ -218,7 +229,7 @@ public final class Users {
 
     /** Waits for a look if the regular ones have been missed. If the store is away, only the first clients wait. */
     public void makeUpForPause() {
-        if (isOld(answer)) {
+        if (hasSkippedLook || isOld(answer)) {
             var _ = extraLook.get();
         }
     }

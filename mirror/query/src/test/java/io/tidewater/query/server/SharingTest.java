@@ -333,6 +333,21 @@ class SharingTest {
     }
 
     @Test
+    void aLookAtTheUsersThatWasLeftOutIsMadeUpForBeforeTheNextQuery() throws SQLException {
+        String count = "SELECT count(*) FROM numbers";
+        User ana = addUser("ana", ALL_TABLES);
+        try (Connection session = server.connect("live", "ana", "ana's password")) {
+            assertThat(rows(session, count)).containsExactly("100000");
+            new AccessStore(server.store, Environment.SYSTEM).update(list -> list.with(ana.withGrants(Grants.NONE)));
+
+            server.users.refreshSeldom();
+
+            assertThat(server.access.current().user("ana")).contains(ana);
+            assertThat(failure(session, count)).isEqualTo("42501");
+        }
+    }
+
+    @Test
     void aLoginDoesNotWaitOutASilentStore() {
         addUser("ana", ALL_TABLES);
         var users = new Users(

@@ -100,6 +100,14 @@ public record History(
         return batches.isEmpty() ? version.compacted().batch().value() : batches.lastKey();
     }
 
+    /** The rows of all batches since the mirror began. */
+    public long totalRows() {
+        return (batches.isEmpty()
+                        ? version.compacted()
+                        : batches.lastEntry().getValue().span.end())
+                .totalRows();
+    }
+
     public Watermark end(long batch) {
         Batch found = batches.get(batch);
         return found == null ? version.compacted().head() : found.span.end().head();
