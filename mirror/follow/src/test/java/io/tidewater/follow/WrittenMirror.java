@@ -94,6 +94,7 @@ final class WrittenMirror {
     private final Map<DataFile, List<Event>> contents = new HashMap<>();
     private MirrorState state;
     private long position;
+    private long totalRows;
     private long sequence;
     private int servedBatches = 1;
     private int objects;
@@ -186,12 +187,13 @@ final class WrittenMirror {
         Watermark served = servedBatches > batches.size()
                 ? head
                 : batches.get(servedBatches - 1).end().head();
+        totalRows += steps.stream().mapToLong(TableSteps::rows).sum();
         var entry = new MetalogEntry(
                 after,
                 head,
                 served,
                 Optional.empty(),
-                0,
+                totalRows,
                 unpublished,
                 steps,
                 List.of(),
