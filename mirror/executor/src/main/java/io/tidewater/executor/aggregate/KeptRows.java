@@ -19,7 +19,7 @@ final class KeptRows {
     void add(List<Vector> inputs, int[] rows, int[] groupOfRow) {
         for (int i = 0; i < inputs.size(); i++) {
             if (i == columns.size()) {
-                columns.add(Appender.of(inputs.get(i).representation(), rows.length));
+                columns.add(Appender.sharingStrings(inputs.get(i).representation(), rows.length));
             }
             columns.get(i).addAll(inputs.get(i).take(rows));
         }

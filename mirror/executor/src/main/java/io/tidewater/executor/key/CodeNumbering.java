@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 /** Numbers strings by their codes alone, until some come that have another {@linkplain ByteValues#codebook codebook} or none. */
 final class CodeNumbering implements ColumnNumbering {
     /** Clearing more places for each row costs more than looking at its string. */
-    private static final int PLACES_PER_ROW = 64;
+    private static final int PLACES_PER_ROW = 256;
 
     private static final int NULL_CODE = -1;
 
@@ -25,14 +25,13 @@ final class CodeNumbering implements ColumnNumbering {
     /** One with all entries so far. */
     private @Nullable ByteValues book;
 
-    /** At one more than each code, its number. A place counts only if {@link #placeOf} points back, so none need be cleared. */
+    /** At one more than each code, one more than its number, or 0. */
     private int[] places = {};
 
-    /** For each number one more than its place, and zero beyond those. Its length is a power of two. */
-    private int[] placeOf = {};
+    /** By their numbers. */
+    private int[] codesMet = {};
 
     private int count;
-    private boolean hadNews = true;
     private int numberOfNull = -1;
 
     /** Takes over, with the same numbers. */
@@ -69,7 +68,7 @@ final class CodeNumbering implements ColumnNumbering {
         return codebook != null
                 && (book != null
                         ? codebook.equals(book.codebook())
-                        : Loans.areOpen() || strings.entryCount() / PLACES_PER_ROW <= strings.size());
+                        : strings.entryCount() / PLACES_PER_ROW <= strings.size());
     }
 
     private void makeRoom(ByteValues strings) {
@@ -78,59 +77,43 @@ final class CodeNumbering implements ColumnNumbering {
             book = strings;
         }
         if (entries >= places.length) {
-            places = count == 0 ? Loans.ints(entries + 1) : Loans.grown(places, 2 * entries);
-        }
-        int most = Math.min(count + strings.size(), book.entryCount() + 1);
-        if (most >= placeOf.length) {
-            placeOf = Loans.grown(placeOf, 2 * Integer.highestOneBit(most));
+            places = Loans.grown(places, count == 0 ? entries + 1 : 2 * entries);
         }
     }
 
+    /** Many rows may be new, so its loops have no branch. */
     private void number(int[] codes, int size, int[] numbers) {
         int[] known = places;
-        int[] back = placeOf;
-        int mask = back.length - 1;
-        if (!hadNews && areKnown(codes, size, numbers)) {
+        int signs = 0;
+        for (int row = 0; row < size; row++) {
+            numbers[row] = known[codes[row] + 1] - 1;
+            signs |= numbers[row];
+        }
+        if (signs >= 0) {
             return;
         }
-        // Many rows may be new, so this has no branch, and no row waits for another.
-        int[] missed = Arena.atLeastInts(2 * size);
+        int[] missed = Arena.atLeastInts(size);
         int missing = 0;
         for (int row = 0; row < size; row++) {
-            int place = codes[row] + 1;
-            int number = known[place] & mask;
-            int off = back[number] ^ (place + 1);
-            numbers[row] = number;
             missed[missing] = row;
-            missed[missing + 1] = place;
-            missing += ((off | -off) >>> 31) << 1;
+            missing += numbers[row] >>> 31;
+        }
+        int most = Math.min(count + missing, known.length);
+        if (most > codesMet.length) {
+            codesMet = Loans.grown(codesMet, Math.min(2 * most, known.length));
         }
         int next = count;
-        for (int i = 0; i < missing; i += 2) {
-            int place = missed[i + 1];
-            int number = known[place] & mask;
-            int off = back[number] ^ (place + 1);
-            int isNew = (off | -off) >> 31;
+        for (int i = 0; i < missing; i++) {
+            int code = codes[missed[i]];
+            int number = known[code + 1] - 1;
+            int isNew = number >> 31;
             number ^= (number ^ next) & isNew;
-            known[place] = number;
-            back[number] = place + 1;
+            known[code + 1] = number + 1;
+            codesMet[number] = code;
             numbers[missed[i]] = number;
             next -= isNew;
         }
-        hadNews = next > count;
         count = next;
-    }
-
-    private boolean areKnown(int[] codes, int size, int[] numbers) {
-        int[] known = places;
-        int[] back = placeOf;
-        int off = 0;
-        for (int row = 0; row < size; row++) {
-            int number = known[codes[row] + 1] & (back.length - 1);
-            off |= back[number] ^ (codes[row] + 2);
-            numbers[row] = number;
-        }
-        return off == 0;
     }
 
     private BytesNumbering spelled() {
@@ -166,7 +149,7 @@ final class CodeNumbering implements ColumnNumbering {
         }
         int[] codes = Loans.ints(count);
         for (int number = 0; number < count; number++) {
-            codes[number] = Math.max(placeOf[number] - 2, 0);
+            codes[number] = Math.max(codesMet[number], 0);
         }
         long[] nulls = numberOfNull < 0 ? null : Bits.allocate(count);
         if (nulls != null) {
@@ -177,7 +160,7 @@ final class CodeNumbering implements ColumnNumbering {
 
     @Override
     public long retainedBytes() {
-        return Integer.BYTES * ((long) places.length + placeOf.length)
+        return Integer.BYTES * ((long) places.length + codesMet.length)
                 + (spelled == null ? 0 : spelled.retainedBytes());
     }
 }

@@ -74,11 +74,6 @@ public final class Loans implements AutoCloseable {
         return loans == null ? task : () -> ScopedValue.where(CURRENT, loans).run(task);
     }
 
-    /** Whether long arrays are lent, and so cost nothing to make. */
-    public static boolean areOpen() {
-        return CURRENT.isBound();
-    }
-
     /** The same values in a form that outlasts the loans. Not for use {@link #during} them. */
     public Vector kept(Vector values) {
         if (lent.isEmpty()) {
