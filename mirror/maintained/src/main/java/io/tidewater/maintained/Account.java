@@ -34,7 +34,8 @@ final class Account {
 
     private final Policy policy;
     private final Frequency frequency;
-    private final RunRate rate = new RunRate();
+    /** Each run counts as the work of one {@link Policy#longestGap}. A pause does not lower it, and a few runs at once hardly raise it. */
+    private final RecentCores gapsFilled = new RecentCores(Duration.ofSeconds(8));
 
     /** In {@link Policy#longestGap}. */
     private double runsPerGap = WORTH_OF_A_COMMON_SCAN;
@@ -71,8 +72,8 @@ final class Account {
 
     synchronized void asked(long nowNanos) {
         frequency.noteRun();
-        rate.noteRun(nowNanos);
-        runsPerGap = rate.perSecond() * policy.longestGap().toSeconds();
+        gapsFilled.add(policy.longestGap().toNanos(), nowNanos);
+        runsPerGap = gapsFilled.last();
     }
 
     synchronized boolean runsSeldom() {

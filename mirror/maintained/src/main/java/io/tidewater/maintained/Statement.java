@@ -36,6 +36,8 @@ public final class Statement {
 
     private record Variant(Database database, List<Boolean> switched, List<@Nullable Object> pinned, int sibling) {}
 
+    private record Choice(Question question, @Nullable KeptShape kept) {}
+
     /**
      * One run of the query.
      *
@@ -95,18 +97,15 @@ public final class Statement {
         if (shape == null) {
             return plain.get();
         }
-        Question question;
-        KeptShape kept;
+        Choice choice;
         try {
-            List<Boolean> switched = switched(shape, run);
-            Shape set = withSwitches(shape, switched);
-            question = Question.of(set, run.evaluator);
-            kept = choose(set, switched, question, run);
+            choice = choose(shape, run);
         } catch (RuntimeException _) {
             // A parameter's error is for the plain path to raise, if the query comes to it.
             return plain.get();
         }
-        return kept == null ? plain.get() : kept.answer(question, run, rows -> found.apply(kept, rows), plain);
+        KeptShape kept = choice.kept;
+        return kept == null ? plain.get() : kept.answer(choice.question, run, rows -> found.apply(kept, rows), plain);
     }
 
     /** Whether a run would be answered from a shape, and in words why or why not. */
@@ -122,9 +121,7 @@ public final class Statement {
         }
         KeptShape kept;
         try {
-            List<Boolean> switched = switched(shape, run);
-            Shape set = withSwitches(shape, switched);
-            kept = choose(set, switched, Question.of(set, run.evaluator), run);
+            kept = choose(shape, run).kept;
         } catch (NoShapeException | PgException e) {
             return Verdict.no(String.valueOf(e.getMessage()));
         }
@@ -143,11 +140,8 @@ public final class Statement {
             return false;
         }
         try {
-            List<Boolean> switched = switched(shape, run);
-            Shape set = withSwitches(shape, switched);
-            Question question = Question.of(set, run.evaluator);
-            KeptShape kept = choose(set, switched, question, run);
-            return kept != null && kept.isBuilt() && kept.covers(question);
+            Choice choice = choose(shape, run);
+            return choice.kept != null && choice.kept.isBuilt() && choice.kept.covers(choice.question);
         } catch (NoShapeException | PgException _) {
             return false;
         }
@@ -157,16 +151,13 @@ public final class Statement {
         return shape != null;
     }
 
-    private static List<Boolean> switched(Shape shape, Run run) {
-        return shape.switches().isEmpty()
-                ? List.of()
-                : shape.switches().stream()
-                        .map(each -> run.evaluator.holds(List.of(each)))
-                        .toList();
-    }
-
-    private Shape withSwitches(Shape unset, List<Boolean> switched) {
-        return switched.isEmpty() ? unset : switchedShapes.get(switched, unset::switchedTo);
+    private Choice choose(Shape unset, Run run) {
+        List<Boolean> switched = unset.switches().stream()
+                .map(each -> run.evaluator.holds(List.of(each)))
+                .toList();
+        Shape set = switched.isEmpty() ? unset : switchedShapes.get(switched, unset::switchedTo);
+        Question question = Question.of(set, run.evaluator);
+        return new Choice(question, choose(set, switched, question, run));
     }
 
     Collection<KeptShape> shapes() {
