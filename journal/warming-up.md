@@ -61,6 +61,6 @@ That left the compiler. Two nodes, the store, the source and the clients shared 
 | Up to 45 s while a quarter is slow, on half of the cores after one round | 910 | 3.5 s | 20 s |
 | **The same while a tenth is slow** | 1,408 | 0.29 s | |
 
-No rehearsal there took over 20 s, and the limit is now 30, so that a restart still ends within a minute. A node that reconnects within a minute now gets another before its heirs fetch its buckets.
+No warm-up there took over 27 s, and the limit is now 30, so that a restart still ends within a minute. A node that reconnects within a minute now gets another before its heirs fetch its buckets.
 
 **Still open:** a query counts as slow by its time at the peer, which includes the peer's waits. And a returning node's connections are new, so it [cannot refuse](overload.md#small-queries-at-the-door) if they overload it.
