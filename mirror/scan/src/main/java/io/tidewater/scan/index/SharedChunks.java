@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 
 /** What queries have just read of pages. A dashboard's panels want the same ones, and each read of a file is a call of the system. */
 final class SharedChunks implements PageReader.Shared {
-    private static final long MOST_BYTES = Math.min(16 << 20, HeapShare.RECENT_READS.bytes() * 7 / 8);
+    private static final long MOST_BYTES = Math.min(16 << 20, HeapShare.RECENT_READS.bytes() * 2 / 3);
 
     private record Range(Directory part, int offset, int length) {}
 

@@ -21,13 +21,16 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The different values of a join column, without NULL, each with a number. Unlike a {@link ValueSet} it is made without sorting:
+ * The different values of a join column, without NULL, each with a number. Unlike a {@link ValueSet} it seldom sorts them:
  * numbers that lie close enough have {@link KeyRanks}, and all else is hashed. It does not suit floats.
  */
 public final class JoinKeys {
     private static final int LEAST_CAPACITY = 8;
     private static final int BYTES_PER_NUMBER = 20;
     private static final int BYTES_PER_STRING = 28;
+
+    /** So few leave most blocks between them, which their order then rules out. */
+    private static final int MOST_SORTED = 64;
 
     private long[] codes = {};
 
@@ -37,6 +40,7 @@ public final class JoinKeys {
     private final KeySpacing spacing = new KeySpacing();
     private @Nullable KeyRanks ranks;
     private int size;
+    private boolean ascends;
     private long least = Long.MAX_VALUE;
     private long greatest = Long.MIN_VALUE;
 
@@ -75,6 +79,10 @@ public final class JoinKeys {
 
     /** False only if they are numbers, and none lies within the bounds. */
     boolean mayMeet(long min, long max) {
+        if (ascends) {
+            int place = Arrays.binarySearch(codes, 0, size, min);
+            return place >= 0 || (~place < size && codes[~place] <= max);
+        }
         return size > 0 && (data != null || (least <= max && greatest >= min));
     }
 
@@ -97,15 +105,17 @@ public final class JoinKeys {
     /** It drops those that repeat. */
     private void indexNumbers() {
         KeyRanks ranked = KeyRanks.of(codes, size, 0);
+        ascends = ranked != null || size <= MOST_SORTED;
         if (ranked != null) {
             ranks = ranked;
             size = ranked.size();
-            least = ranked.least();
-            greatest = ranked.greatest();
             ranked.list(codes);
             return;
         }
         int count = size;
+        if (ascends) {
+            Arrays.sort(codes, 0, count);
+        }
         for (int i = 0; i < count; i++) {
             least = Math.min(least, codes[i]);
             greatest = Math.max(greatest, codes[i]);

@@ -7,12 +7,12 @@ import io.tidewater.table.vector.MaskSieve;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.jspecify.annotations.Nullable;
 
 /** The files that a run's entries name by their places, and their deletes, as one version has them. All its positions share this. */
 public final class RunFiles {
-    /** @param sieve of the stored and the recent ones together */
-    private record Deleted(Mask stored, Mask recent, MaskSieve sieve) {
+    private record Deleted(Mask stored, Mask recent) {
         boolean hidesAny(int first, int length) {
             return stored.hidesAny(first, length) || recent.hidesAny(first, length);
         }
@@ -21,19 +21,23 @@ public final class RunFiles {
     /** Absent where the version lacks the file, or the tail stands in for it. */
     private final Part.@Nullable Target[] files;
 
-    /** Set without a lock, since two for one file are alike. */
-    private final @Nullable Deleted[] deleted;
+    /** Each is set before its sieve. */
+    private final Deleted[] deleted;
+
+    /** Of each file's stored and recent deletes together, and set once. A small tenant meets another file at nearly every row. */
+    private final AtomicReferenceArray<MaskSieve> sieves;
 
     RunFiles(Part.@Nullable Target[] files) {
         this.files = files;
         deleted = new Deleted[files.length];
+        sieves = new AtomicReferenceArray<>(files.length);
     }
 
     void prepare(TableView view) {
         for (int place = 0; place < files.length; place++) {
             Part.Target file = files[place];
-            if (file != null && deleted[place] == null && view.hasDeletesAtHand(file)) {
-                var _ = load(view, place);
+            if (file != null && sieves.get(place) == null && view.hasDeletesAtHand(file)) {
+                load(view, place);
             }
         }
     }
@@ -64,22 +68,28 @@ public final class RunFiles {
         long[] fileRows = stretches.fileRows;
         int size = stretches.size();
         for (int i = 0; i < size; i++) {
-            Deleted known = deletedOf(view, stretches, i);
-            words[i] = known == null ? 0 : known.sieve.wordOf((int) fileRows[i]);
+            if (sieves.get((int) places[i]) == null && files[(int) places[i]] != null) {
+                loadAmong(view, stretches, i);
+            }
+        }
+        for (int i = 0; i < size; i++) {
+            MaskSieve sieve = sieves.getPlain((int) places[i]);
+            words[i] = sieve == null ? 0 : sieve.wordOf((int) fileRows[i]);
         }
         int listed = 0;
         for (int i = 0; i < size; i++) {
-            Deleted known = deleted[(int) places[i]];
+            MaskSieve sieve = sieves.getPlain((int) places[i]);
             suspects[listed] = i;
-            listed += known == null ? 1 : known.sieve.chanceOf(words[i], (int) fileRows[i], stretches.length(i));
+            listed += sieve == null ? 1 : sieve.chanceOf(words[i], (int) fileRows[i], stretches.length(i));
         }
         for (int i = 0; i < listed; i++) {
-            hideDeleted(view, stretches, suspects[i], rows, hidden);
+            hideDeleted(stretches, suspects[i], rows, hidden);
         }
     }
 
-    private void hideDeleted(TableView view, Stretches stretches, int stretch, int[] rows, HiddenRows hidden) {
-        Deleted known = deletedOf(view, stretches, stretch);
+    private void hideDeleted(Stretches stretches, int stretch, int[] rows, HiddenRows hidden) {
+        int place = (int) stretches.codes[stretch];
+        Deleted known = files[place] == null ? null : deleted[place];
         int first = (int) stretches.fileRows[stretch];
         int length = stretches.length(stretch);
         if (known != null && !known.hidesAny(first, length)) {
@@ -96,15 +106,8 @@ public final class RunFiles {
         }
     }
 
-    /** Null if the stretch's file is absent. */
-    private @Nullable Deleted deletedOf(TableView view, Stretches stretches, int stretch) {
-        int place = (int) stretches.codes[stretch];
-        Deleted known = deleted[place];
-        return known != null || files[place] == null ? known : loadAmong(view, stretches, stretch);
-    }
-
     /** If the file's deletes are cold, those of the block's other files are fetched beside them. */
-    private Deleted loadAmong(TableView view, Stretches stretches, int from) {
+    private void loadAmong(TableView view, Stretches stretches, int from) {
         int place = (int) stretches.codes[from];
         if (!view.hasDeletesAtHand(Objects.requireNonNull(files[place]))) {
             Arrays.stream(stretches.codes, from, stretches.size())
@@ -114,15 +117,14 @@ public final class RunFiles {
                     .filter(Objects::nonNull)
                     .forEach(view::readDeletesAhead);
         }
-        return load(view, place);
+        load(view, place);
     }
 
-    private Deleted load(TableView view, int place) {
+    private void load(TableView view, int place) {
         Part.Target file = Objects.requireNonNull(files[place]);
         Mask stored = view.storedDeletes(file);
         Mask recent = file.deletes().recent();
-        var loaded = new Deleted(stored, recent, stored.sieveWith(recent));
-        deleted[place] = loaded;
-        return loaded;
+        deleted[place] = new Deleted(stored, recent);
+        sieves.compareAndSet(place, null, stored.sieveWith(recent));
     }
 }

@@ -13,6 +13,9 @@ public final class MaskSieve {
     /** The last stands for all rows beyond. Bits are only ever set, which does readers no harm. */
     private final long[] words;
 
+    /** The place of that one. Reading the array's length first would put one cache miss before the other. */
+    private final int beyond;
+
     private final int shift;
     private Mask included = Mask.NONE;
 
@@ -22,14 +25,14 @@ public final class MaskSieve {
         long end = rows.isEmpty() ? 0 : rows.last() + 1L;
         long rowsPerBit = end / Math.max(1, BITS_PER_STRETCH * stretches[0]);
         shift = Long.SIZE - 1 - Long.numberOfLeadingZeros(Math.max(1, rowsPerBit));
-        words = new long[(int) (end >>> shift >>> 6) + 2];
+        beyond = (int) (end >>> shift >>> 6) + 1;
+        words = new long[beyond + 1];
         HiddenStretches.forEach(rows, this::include);
     }
 
     private void include(int first, int length) {
         int from = first >>> shift;
         int to = (first + length - 1) >>> shift;
-        int beyond = words.length - 1;
         for (int word = Math.min(from >>> 6, beyond); word <= Math.min(to >>> 6, beyond); word++) {
             long fromOn = word == from >>> 6 ? -1L << from : -1;
             long upTo = word == to >>> 6 ? -1L >>> ~to : -1;
@@ -53,7 +56,7 @@ public final class MaskSieve {
 
     /** The word with a row's bit. A loop that only gathers these has twice as many cache misses under way as one that tests them. */
     public long wordOf(int row) {
-        return words[Math.min(row >>> shift >>> 6, words.length - 1)];
+        return words[Math.min(row >>> shift >>> 6, beyond)];
     }
 
     /** {@link #mayHide} as one or zero, given the first row's word. */
