@@ -92,14 +92,6 @@ public final class KeyRanks {
         return lowerBefore[lower.length - 1];
     }
 
-    public long least() {
-        return least;
-    }
-
-    public long greatest() {
-        return least + span;
-    }
-
     /** Gives each of the first so many keys its rank, or -1. */
     public void find(long[] keys, int count, int[] into) {
         long first = least;
