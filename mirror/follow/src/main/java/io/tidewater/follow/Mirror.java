@@ -1,11 +1,11 @@
 package io.tidewater.follow;
 
+import io.tidewater.scan.view.TableCaches;
 import io.tidewater.base.NodeReport;
 import io.tidewater.scan.Cancellation;
 import io.tidewater.scan.ReadException;
 import io.tidewater.scan.cache.LogHeads;
 import io.tidewater.scan.index.BucketRanks;
-import io.tidewater.scan.run.SplitRunner;
 import io.tidewater.scan.snapshot.AsOf;
 import io.tidewater.scan.snapshot.Snapshot;
 import io.tidewater.scan.snapshot.Stamp;
@@ -103,8 +103,8 @@ public interface Mirror {
         return OptionalLong.of(0);
     }
 
-    /** Runs splits through this node's caches. Empty while the node starts. */
-    default Optional<SplitRunner> splitRunner() {
+    /** Empty while the node starts. */
+    default Optional<TableCaches> caches() {
         return Optional.empty();
     }
 

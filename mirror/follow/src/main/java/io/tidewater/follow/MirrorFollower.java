@@ -39,7 +39,6 @@ import io.tidewater.scan.cache.LogHeads;
 import io.tidewater.scan.cache.Storage;
 import io.tidewater.scan.index.BucketRanks;
 import io.tidewater.scan.index.PageKeeper;
-import io.tidewater.scan.run.SplitRunner;
 import io.tidewater.scan.snapshot.AsOf;
 import io.tidewater.scan.snapshot.MirrorSnapshot;
 import io.tidewater.scan.snapshot.Snapshot;
@@ -437,8 +436,8 @@ public final class MirrorFollower implements Mirror, AutoCloseable {
     }
 
     @Override
-    public Optional<SplitRunner> splitRunner() {
-        return follower.timeline().map(timeline -> new SplitRunner(timeline.caches()));
+    public Optional<TableCaches> caches() {
+        return follower.timeline().map(Timeline::caches);
     }
 
     @Override

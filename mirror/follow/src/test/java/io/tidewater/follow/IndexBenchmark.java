@@ -164,7 +164,7 @@ final class IndexBenchmark {
         static NodeTotals of(MirrorFollower node) {
             return new NodeTotals(
                     Measured.gauge(node::register, "fetches_total").orElseThrow(),
-                    (double) node.splitRunner().orElseThrow().caches().storage().bytesFetched());
+                    (double) node.caches().orElseThrow().storage().bytesFetched());
         }
     }
 

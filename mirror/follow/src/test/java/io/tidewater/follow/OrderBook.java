@@ -132,7 +132,7 @@ final class OrderBook {
     }
 
     static TableCaches caches(MirrorFollower node) {
-        return node.splitRunner().orElseThrow().caches();
+        return node.caches().orElseThrow();
     }
 
     MirrorFollower node(long memoryBytes, long diskBytes, @Nullable Path directory) {

@@ -58,7 +58,7 @@ class ReusedFolderTest {
 
     private static long bytesFetchedForBalance(MirrorFollower node) {
         balance(node);
-        return node.splitRunner().orElseThrow().caches().storage().bytesFetched();
+        return node.caches().orElseThrow().storage().bytesFetched();
     }
 
     /** One life of a node on the folder. */

@@ -2,6 +2,9 @@ package io.tidewater.follow;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidewater.table.parquet.ParquetWriter;
+import io.tidewater.scan.run.Reading;
+import io.tidewater.scan.run.PageScan;
 import com.google.common.collect.Maps;
 import io.tidewater.base.Position;
 import io.tidewater.follow.Model.Event;
@@ -9,7 +12,6 @@ import io.tidewater.scan.Cancellation;
 import io.tidewater.scan.Scan;
 import io.tidewater.scan.ScanRequest;
 import io.tidewater.scan.cache.Storage;
-import io.tidewater.scan.run.SplitRunner;
 import io.tidewater.scan.snapshot.AsOf;
 import io.tidewater.scan.snapshot.ExactReader;
 import io.tidewater.scan.snapshot.Snapshot;
@@ -83,7 +85,7 @@ class SnapshotModelTest {
         private final int changesPerCommit;
         private final List<Snapshot> held = new ArrayList<>();
         private final Map<Object, List<Event>> rowsByContents = new HashMap<>();
-        private final SplitRunner peer;
+        private final TableCaches peer;
         private MirrorFollower node;
 
         Run(long seed, int keyValues, int changesPerCommit) {
@@ -92,9 +94,9 @@ class SnapshotModelTest {
             written = new WrittenMirror(environment);
             tables = new RandomTables(random, written, keyValues);
             this.changesPerCommit = changesPerCommit;
-            peer = new SplitRunner(new TableCaches(
+            peer = new TableCaches(
                     new Storage(written.store, environment, 1 << 24, 1 << 24, null),
-                    new DeleteVectors(environment, written.store, 1 << 20)));
+                    new DeleteVectors(environment, written.store, 1 << 20));
             node = coldNode();
         }
 
@@ -288,13 +290,13 @@ class SnapshotModelTest {
             }
         }
 
-        /** Each share goes as bytes to a runner that has seen other positions, as another process would. */
+        /** Each share goes as bytes to caches that have seen other positions, as another process would. */
         private void checkSplits(Snapshot snapshot, Source source) {
             Filter filter = tables.filter(source.columns, 2);
             ScanRequest request = source.request(filter, null, List.of());
             List<List<Value>> rows = new ArrayList<>();
             for (Split share : divided(snapshot.plan(request), 1 + random.nextInt(4))) {
-                rows.addAll(Scans.rows(peer.open(SplitCodec.decode(SplitCodec.encode(share)), Cancellation.NONE)));
+                rows.addAll(Scans.rows(PageScan.scanOf(SplitCodec.decode(SplitCodec.encode(share)), peer, new Reading(peer.storage(), Cancellation.NONE))));
             }
             assertSame(rows, source.passing(filter), source.columns, request);
         }

@@ -181,7 +181,7 @@ final class TenantBenchmark {
                 }
                 if (batch % 40 == 0) {
                     report(batch / 4, node.latest(Database.LIVE).orElseThrow());
-                    reportCosts(node.splitRunner().orElseThrow().caches());
+                    reportCosts(node.caches().orElseThrow());
                 }
             }
         } finally {
@@ -230,7 +230,7 @@ final class TenantBenchmark {
             mirror.publish(0, List.of());
             REAL.sleep(Duration.ofMillis(250));
         }
-        reportCosts(node.splitRunner().orElseThrow().caches());
+        reportCosts(node.caches().orElseThrow());
     }
 
     private static boolean isCovered(Snapshot live, TableSchema table) {

@@ -388,7 +388,7 @@ class TenantCostTest {
     }
 
     private static TableCaches caches(MirrorFollower node) {
-        return node.splitRunner().orElseThrow().caches();
+        return node.caches().orElseThrow();
     }
 
     private static ScanRequest ordersOf(long tenant) {

@@ -7,7 +7,6 @@ import io.tidewater.base.Environment;
 import io.tidewater.base.Position;
 import io.tidewater.scan.Cancellation;
 import io.tidewater.scan.cache.Storage;
-import io.tidewater.scan.run.SplitRunner;
 import io.tidewater.scan.snapshot.AsOf;
 import io.tidewater.scan.snapshot.ExactReader;
 import io.tidewater.scan.snapshot.Snapshot;
@@ -128,7 +127,7 @@ class TenantModelTest {
         private final WrittenMirror written;
         private final TenantTables tables;
         private final RandomIndexes indexes;
-        private final SplitRunner plain;
+        private final TableCaches plain;
         private final int orders;
         private final List<Snapshot> held = new ArrayList<>();
         private Consumer<TenantStatement> reader = statement -> ways.addAll(statement.check());
@@ -146,9 +145,9 @@ class TenantModelTest {
                 written.amendments = new NaiveStrays(random, environment, written, 0.9);
             }
             indexes = new RandomIndexes(random, environment, written, orders / 4);
-            plain = new SplitRunner(new TableCaches(
+            plain = new TableCaches(
                     new Storage(written.store, environment, 1 << 26, 1 << 26, null),
-                    new DeleteVectors(environment, written.store, 1 << 20)));
+                    new DeleteVectors(environment, written.store, 1 << 20));
             isIndexedAtOnce = seed % 2 == 1;
             node = coldNode(1L << 28);
         }

@@ -372,7 +372,7 @@ final class Upkeep implements Allowance {
 
     @Override
     public TableRows open(Split split) {
-        return new TableRows(split, mirror.splitRunner().orElseThrow().caches(), this);
+        return new TableRows(split, mirror.caches().orElseThrow(), this);
     }
 
     @Override

@@ -1,15 +1,16 @@
 package io.tidewater.scan.snapshot;
 
+import io.tidewater.table.vector.RowBlock;
+import io.tidewater.scan.Batch;
+import java.util.Collections;
 import io.tidewater.base.Environment;
 import io.tidewater.base.Position;
 import io.tidewater.log.Chain;
 import io.tidewater.objects.ObjectStore;
 import io.tidewater.scan.Cancellation;
-import io.tidewater.scan.PartialAggregate;
 import io.tidewater.scan.Scan;
 import io.tidewater.scan.ScanRequest;
 import io.tidewater.scan.cache.Storage;
-import io.tidewater.scan.run.SplitRunner;
 import io.tidewater.scan.view.TableCaches;
 import io.tidewater.table.RowDigest;
 import io.tidewater.table.filter.Filter;
@@ -219,6 +220,20 @@ public final class ExactReader {
         List<Integer> columns = table.sourceColumns().stream().map(Column::id).toList();
         Scan scan = snapshot.scan(List.of(ScanRequest.of(table.id(), columns, rows)), Cancellation.NONE)
                 .getFirst();
-        return SplitRunner.aggregate(scan, PartialAggregate.DIGEST, environment, readers);
+        Scan.Pass pass = scan.open();
+        return environment
+                .inParallel(Collections.nCopies(Math.min(pass.parallelism(), readers), pass), ExactReader::digestOfShare)
+                .stream()
+                .reduce(RowDigest.EMPTY, RowDigest::plus);
+    }
+
+    private static RowDigest digestOfShare(Scan.Pass pass) {
+        Scan.Cursor cursor = pass.cursor();
+        RowDigest digest = RowDigest.EMPTY;
+        for (Batch batch; (batch = cursor.next()) != null; ) {
+            digest = digest.plus(
+                    batch.columns().isEmpty() ? new RowDigest(batch.size(), 0) : RowDigest.of(new RowBlock(batch.columns())));
+        }
+        return digest;
     }
 }

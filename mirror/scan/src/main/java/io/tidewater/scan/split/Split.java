@@ -9,7 +9,7 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /**
- * A share of one scan: some row groups of one table at one position, with all that decides which of their rows count.
+ * One scan: some row groups of one table at one position, with all that decides which of their rows count.
  * It names nothing that is cached, so any process can run it. {@link SplitCodec} takes it there.
  *
  * @param columns those to yield, in order; none if only the number of rows matters

@@ -14,7 +14,7 @@ import io.tidewater.table.state.Descent;
 import java.util.List;
 import java.util.stream.LongStream;
 
-/** The form in which a split goes to another process of the same release. It is never stored. */
+/** The form in which a shape's checkpoint holds a split. */
 public final class SplitCodec {
     private SplitCodec() {}
 

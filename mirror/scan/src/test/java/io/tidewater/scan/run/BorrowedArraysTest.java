@@ -133,10 +133,10 @@ class BorrowedArraysTest {
     }
 
     private static Scan scan(long cacheBytes) {
-        return new SplitRunner(new TableCaches(
+        var caches = new TableCaches(
                         new Storage(STORE, Environment.SYSTEM, cacheBytes, cacheBytes, null),
-                        new DeleteVectors(Environment.SYSTEM, STORE, 0)))
-                .open(WHOLE, Cancellation.NONE);
+                        new DeleteVectors(Environment.SYSTEM, STORE, 0));
+        return PageScan.scanOf(WHOLE, caches, new Reading(caches.storage(), Cancellation.NONE));
     }
 
     /** After the key, each type has a column with a dictionary that differs by group, and one without. */

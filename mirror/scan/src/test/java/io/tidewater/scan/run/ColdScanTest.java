@@ -2,13 +2,13 @@ package io.tidewater.scan.run;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Collections;
 import com.google.common.collect.Lists;
 import com.google.common.primitives.Longs;
 import io.tidewater.base.Environment;
 import io.tidewater.base.Position;
 import io.tidewater.scan.Batch;
 import io.tidewater.scan.Cancellation;
-import io.tidewater.scan.PartialAggregate;
 import io.tidewater.scan.Scan;
 import io.tidewater.scan.cache.Storage;
 import io.tidewater.scan.split.Part;
@@ -75,7 +75,7 @@ class ColdScanTest {
     void totalsAgreeWithTheRows(long seed) {
         var random = new Random(seed * 7919);
         Environment environment = seed % 3 == 0 ? new SeededEnvironment(seed) : Environment.SYSTEM;
-        SplitRunner runner = runner(environment, 1L << random.nextInt(16, 28), 1L << random.nextInt(16, 28));
+        TableCaches caches = caches(environment, 1L << random.nextInt(16, 28), 1L << random.nextInt(16, 28));
         List<Part> parts = IntStream.range(0, FILES)
                 .mapToObj(file -> (random.nextInt(3) == 0 ? BY_GROUP : BY_COLUMN).get(file))
                 .toList();
@@ -86,7 +86,7 @@ class ColdScanTest {
             long high = random.nextInt(3) == 0 ? low : valueOr0(tested, random.nextInt(FILES * FILE_ROWS));
             Split split = split(parts, between(tested, low, high), summed);
             Totals totals =
-                    SplitRunner.aggregate(runner.open(split, Cancellation.NONE), Totals.OF_ROWS, environment, 3);
+                    drain(caches, split, 3);
 
             assertTotals(
                     totals,
@@ -97,10 +97,10 @@ class ColdScanTest {
 
     @Test
     void aSweepFetchesItsColumnsInFewRequestsAndLeavesTheCachesAlone() {
-        SplitRunner runner = runner(new SeededEnvironment(1), 1 << 22, 1 << 22);
-        Storage storage = runner.caches().storage();
+        TableCaches caches = caches(new SeededEnvironment(1), 1 << 22, 1 << 22);
+        Storage storage = caches.storage();
 
-        drain(runner, split(BY_COLUMN, between(3, 1000, 1 << 19), 4));
+        drain(caches, split(BY_COLUMN, between(3, 1000, 1 << 19), 4));
 
         assertThat(storage.bytesFetched()).isLessThan(bytesOf(3, 4) * 11 / 10);
         assertThat(storage.fetches())
@@ -111,10 +111,10 @@ class ColdScanTest {
 
     @Test
     void aLookupFetchesOneChunkOfEachColumn() {
-        SplitRunner runner = runner(new SeededEnvironment(1), 1 << 24, 1 << 24);
-        Storage storage = runner.caches().storage();
+        TableCaches caches = caches(new SeededEnvironment(1), 1 << 24, 1 << 24);
+        Storage storage = caches.storage();
 
-        assertThat(drain(runner, split(BY_COLUMN, between(1, 5000, 5000), 4)).rows())
+        assertThat(drain(caches, split(BY_COLUMN, between(1, 5000, 5000), 4)).rows())
                 .isPositive();
 
         assertThat(storage.fetches()).as("the index, the key and the value").isEqualTo(3);
@@ -244,14 +244,14 @@ class ColdScanTest {
         List<Value> orders =
                 LongStream.range(0, 10).<Value>mapToObj(Value.OfLong::new).toList();
         Scan scan =
-                runner(Environment.SYSTEM, 1, 1).open(split(BY_COLUMN, new Filter.In(1, orders), 4), Cancellation.NONE);
+                open(caches(Environment.SYSTEM, 1, 1), split(BY_COLUMN, new Filter.In(1, orders), 4));
 
         assertThat(scan.estimatedRows()).isEqualTo(10 * ROWS_PER_ORDER);
     }
 
     /** A newer file makes the others count as history. */
     private static TableCaches withHistory() {
-        TableCaches caches = runner(Environment.SYSTEM, 1 << 22, 1 << 26).caches();
+        TableCaches caches = caches(Environment.SYSTEM, 1 << 22, 1 << 26);
         var newer = new Lineage(0, Segment.Kind.INSERTS, Position.ZERO, new Position(FILES), 0, 0);
         caches.of(1)
                 .targetParts(TreePMap.singleton(
@@ -282,43 +282,41 @@ class ColdScanTest {
     }
 
     /** Of the first column. */
-    private record Totals(long rows, LongSummaryStatistics values) {
-        static final PartialAggregate<Totals> OF_ROWS = new PartialAggregate<>() {
-            @Override
-            public Totals empty() {
-                return new Totals(0, new LongSummaryStatistics());
-            }
+    private record Totals(long rows, LongSummaryStatistics values) {}
 
-            @Override
-            public Totals add(Totals partial, Batch batch) {
-                var column = (LongVector) batch.columns().getFirst();
-                IntStream.range(0, batch.size())
-                        .filter(row -> !column.isNull(row))
-                        .mapToLong(column::get)
-                        .forEach(partial.values);
-                return new Totals(partial.rows + batch.size(), partial.values);
-            }
-
-            @Override
-            public Totals merge(Totals left, Totals right) {
-                left.values.combine(right.values);
-                return new Totals(left.rows + right.rows, left.values);
-            }
-        };
+    private static Totals drain(TableCaches caches, Split split) {
+        return drain(caches, split, 1);
     }
 
-    private static Totals drain(SplitRunner runner, Split split) {
-        return SplitRunner.aggregate(
-                runner.open(split, Cancellation.NONE),
-                Totals.OF_ROWS,
-                runner.caches().storage().environment(),
-                1);
+    private static Totals drain(TableCaches caches, Split split, int threads) {
+        Scan.Pass pass = open(caches, split).open();
+        var rows = new AtomicLong();
+        var values = new LongSummaryStatistics();
+        caches.storage().environment()
+                .inParallel(Collections.nCopies(Math.min(pass.parallelism(), threads), pass), shared -> {
+                    var own = new LongSummaryStatistics();
+                    TableScan.until(shared.cursor()).forEachRemaining(batch -> {
+                        var column = (LongVector) batch.columns().getFirst();
+                        rows.addAndGet(batch.size());
+                        IntStream.range(0, batch.size())
+                                .filter(row -> !column.isNull(row))
+                                .mapToLong(column::get)
+                                .forEach(own);
+                    });
+                    return own;
+                })
+                .forEach(values::combine);
+        return new Totals(rows.get(), values);
     }
 
-    private static SplitRunner runner(Environment environment, long memoryBytes, long diskBytes) {
-        return new SplitRunner(new TableCaches(
+    private static Scan open(TableCaches caches, Split split) {
+        return PageScan.scanOf(split, caches, new Reading(caches.storage(), Cancellation.NONE));
+    }
+
+    private static TableCaches caches(Environment environment, long memoryBytes, long diskBytes) {
+        return new TableCaches(
                 new Storage(STORE, environment, memoryBytes, diskBytes, null),
-                new DeleteVectors(environment, STORE, memoryBytes / 16)));
+                new DeleteVectors(environment, STORE, memoryBytes / 16));
     }
 
     private static Filter between(int columnId, long low, long high) {
