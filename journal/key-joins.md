@@ -57,6 +57,9 @@ Scale 1 on 8 cores of an idle AMD EPYC, with `37e6b1ba` and `98627c13` in turn, 
 The last two have many groups, and helpers then left them on a lone node too. That rule now holds only for spread queries, which was not timed again.
 On a warm node, packed stretches that are tested and skipped many at a time took about 15% off queries 3, 4, 5, 7, 8 and 12. What remains is spread over the scans, and over the compiler on a fresh node.
 
+**Most of the gap is the compiler.** At 0.6.0, on 4 cores of a busy Xeon, the script gave 0.60 with its three warm runs. After eight more of each query the same node took 0.32 of DuckDB's times from that run.
+Query 16 fell from 153 to 44 ms, and 18 from 517 to 144. Warm, the worst are 22, 11, 17 and 18, at about 0.6. Nothing was changed for them.
+
 ## Wrong guesses
 
 - A list of pairs at 12 bytes each was quicker than the hash table, but made more garbage. Children repeat their parent's key, so the list now has each value once for a stretch of groups.

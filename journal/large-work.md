@@ -79,3 +79,48 @@ At 10,000 the nodes simply lack cores. About 1% of the slowest queries' time wen
 **Still open:** a small query can wait for pages that a large one began to load at its low priority. Deletes [no longer are](warming-up.md#before-it-takes-tenants).
 
 With those changes, the model had a p99 of 81, 106 and 106 ms at 250, 720 and 1,150 a second, and refused 4% at 1,950. At 7,000 it answered 2,191 and 2,270 a second. In the first 5 s after that it refused 42 queries, and then had a p99 of 26 ms.
+
+## A share that holds
+
+[At full size](portal-at-full-size-2.md), 72% of analyses failed at 10,000 queries a second. The quarter of the cores that large work was promised was two threads at a niceness of 10, which the kernel gives a few percent of a core each on a full node (computed).
+Shares under 62 ms waited behind all small queries instead, and a spread query fails if any one of its nodes does.
+
+| question | chosen | the others (reasoned) |
+|---|---|---|
+| Who keeps its priority | Each large query's own thread, which leaves the schedule of small ones. Helpers stay niced, and start only for idle cores. | A lesser niceness gives a share that depends on how many threads are runnable. No niceness lets helpers halve a burst of small queries. |
+| The bound | An eighth of the cores, by the processor time that was used. A credit adds or takes one place, so it also holds on two cores. | Whole places give a node of two cores half. |
+| Which shares are large | Those of a statement with 62 ms in all, and its last step. | |
+| Finding a join's keys | It gives way, and its threads count. | They had been outside every bound but niceness. |
+| A kept tenant | It is spread from 32M rows for each thread that it would get. | 256M rows take one core over six seconds. Not timed. |
+
+Two query nodes shared 4 cores of a Xeon at a load of 140, with `kestrel:130M:7`, no writes and 2 analyses a second. Only these changes differed. Each figure is one step of 25 s, in ms.
+
+| tenants' queries a second | before: tenants' p99; analysts' p50, p90 | after |
+|---|---|---|
+| 1,500 | 31; 56, 261 and 84; 81, 414 | 45; 104, 398 and 56; 87, 328 |
+| 2,500 | 10% refused; 219, 885 and 7% refused; 317, 1,264 | 89; 129, 620 and 107; 109, 453 |
+| 3,500, which is an overload | 16% refused; 5 of 50 analyses failed | **21% refused; 9 of 50 failed** |
+
+Without analysts, the tenants' p99 was 36 to 213 in the same steps, and once 13% were refused at 2,500. So **this cannot show whether the bound of 1.3 times holds**. Small analyses are slower on a half idle node, since they used to take any core.
+
+At full size, with every other change up to `13499ca81`, analysts had a p50 of 174 at 2,500 a second, and 32% failed at 10,000. Shares were 11% of a full node's samples. Of those the executor had a third, masks a sixth and decoding an eighth.
+
+### What is heaviest
+
+Processor time on that history, scaled by the rows of each window at full size. Forms with many groups scale by less.
+
+| form | rows at full size | core-seconds |
+|---|---|---|
+| Goods by the time of change | Up to 3 billion | Not scaled: see below |
+| Invoices of 30 days by day | 827M | 8 to 12, and 5 to 8 measured there |
+| Top customers of a day; goods of five minutes by SKU | 41M; 110M | Up to 4 |
+| Invoices of a week; customers who have gone quiet | 204M; 68M | 2 to 3 |
+| Revenue and lanes | 15 to 28M, twice | 0.8 to 1.5 |
+| The mean query of the 100 largest tenants | 4.8M shipments | Up to 1. Joins with line items are most of it. |
+
+Analysts and large tenants so want about 12 cores, and a full cluster gives them 8. The costliest still fail there.
+
+- **The join by the time of change was not made cheaper.** Five minutes amend 220,000 old shipments, nearly each in a row group of its own, and their lines lie nowhere else. That is about 80,000 requests on each node.
+- **Groupings of a month need totals that are kept for each file.** Their loops are already at 7 to 10 ns.
+- **The largest tenants' line items still come from the store.** They are 80 GB, and the disks are full.
+- A `CASE` makes a dictionary for each block, whose rows all took the slow path. Numbering its entries first took emissions by weight band from 133 to 102 ms, while its twin without a `CASE` stayed at 62.

@@ -238,16 +238,7 @@ final class NumberColumn implements DecodedColumn {
 
     @Override
     public int[] hashes() {
-        int[] hashes = new int[size()];
-        try (var space = Workspace.borrow()) {
-            for (int block = 0; block < ends.length; block++) {
-                open(block, space).unpack(0, space.values, 0);
-                for (int row = 0; row < Blocks.rows(size(), block); row++) {
-                    hashes[block * Blocks.ROWS + row] = LongSet.hash(space.values[row]);
-                }
-            }
-        }
-        return hashes;
+        return new UnpackedColumn(vector(), order).hashes();
     }
 
     @Override
