@@ -1,6 +1,5 @@
 package io.tidewater.follow;
 
-import io.tidewater.scan.view.TableCaches;
 import io.tidewater.base.NodeReport;
 import io.tidewater.scan.Cancellation;
 import io.tidewater.scan.ReadException;
@@ -9,6 +8,7 @@ import io.tidewater.scan.index.BucketRanks;
 import io.tidewater.scan.snapshot.AsOf;
 import io.tidewater.scan.snapshot.Snapshot;
 import io.tidewater.scan.snapshot.Stamp;
+import io.tidewater.scan.view.TableCaches;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;

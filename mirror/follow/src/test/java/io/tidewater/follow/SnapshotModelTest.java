@@ -2,9 +2,6 @@ package io.tidewater.follow;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidewater.table.parquet.ParquetWriter;
-import io.tidewater.scan.run.Reading;
-import io.tidewater.scan.run.PageScan;
 import com.google.common.collect.Maps;
 import io.tidewater.base.Position;
 import io.tidewater.follow.Model.Event;
@@ -12,6 +9,8 @@ import io.tidewater.scan.Cancellation;
 import io.tidewater.scan.Scan;
 import io.tidewater.scan.ScanRequest;
 import io.tidewater.scan.cache.Storage;
+import io.tidewater.scan.run.PageScan;
+import io.tidewater.scan.run.Reading;
 import io.tidewater.scan.snapshot.AsOf;
 import io.tidewater.scan.snapshot.ExactReader;
 import io.tidewater.scan.snapshot.Snapshot;
@@ -296,7 +295,10 @@ class SnapshotModelTest {
             ScanRequest request = source.request(filter, null, List.of());
             List<List<Value>> rows = new ArrayList<>();
             for (Split share : divided(snapshot.plan(request), 1 + random.nextInt(4))) {
-                rows.addAll(Scans.rows(PageScan.scanOf(SplitCodec.decode(SplitCodec.encode(share)), peer, new Reading(peer.storage(), Cancellation.NONE))));
+                rows.addAll(Scans.rows(PageScan.scanOf(
+                        SplitCodec.decode(SplitCodec.encode(share)),
+                        peer,
+                        new Reading(peer.storage(), Cancellation.NONE))));
             }
             assertSame(rows, source.passing(filter), source.columns, request);
         }

@@ -9,15 +9,15 @@ import static io.tidewater.follow.TenantTables.TIMES;
 import static io.tidewater.follow.TenantTables.ancestorsOf;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidewater.scan.run.Reading;
-import io.tidewater.scan.run.PageScan;
-import io.tidewater.scan.view.TableCaches;
 import com.google.common.collect.Sets;
 import io.tidewater.scan.Cancellation;
 import io.tidewater.scan.Scan;
 import io.tidewater.scan.ScanRequest;
+import io.tidewater.scan.run.PageScan;
+import io.tidewater.scan.run.Reading;
 import io.tidewater.scan.share.ScanSizes;
 import io.tidewater.scan.snapshot.Snapshot;
+import io.tidewater.scan.view.TableCaches;
 import io.tidewater.table.filter.Filter;
 import io.tidewater.table.filter.SemiJoin;
 import io.tidewater.table.filter.TopN;
@@ -136,7 +136,8 @@ record TenantStatement(Snapshot snapshot, List<ScanRequest> requests, List<Expec
 
     void checkPlainScans(TableCaches caches) {
         for (int i = 0; i < requests.size(); i++) {
-            Scan plain = PageScan.scanOf(snapshot.plan(requests.get(i)), caches, new Reading(caches.storage(), Cancellation.NONE));
+            Scan plain = PageScan.scanOf(
+                    snapshot.plan(requests.get(i)), caches, new Reading(caches.storage(), Cancellation.NONE));
             assertThat(Sets.symmetricDifference(new HashSet<>(Scans.rows(plain)), expected.get(i).passing))
                     .isEmpty();
         }

@@ -1,12 +1,10 @@
 package io.tidewater.scan.snapshot;
 
-import io.tidewater.table.vector.RowBlock;
-import io.tidewater.scan.Batch;
-import java.util.Collections;
 import io.tidewater.base.Environment;
 import io.tidewater.base.Position;
 import io.tidewater.log.Chain;
 import io.tidewater.objects.ObjectStore;
+import io.tidewater.scan.Batch;
 import io.tidewater.scan.Cancellation;
 import io.tidewater.scan.Scan;
 import io.tidewater.scan.ScanRequest;
@@ -29,7 +27,9 @@ import io.tidewater.table.state.DeleteVectors;
 import io.tidewater.table.state.LostTables;
 import io.tidewater.table.state.Span;
 import io.tidewater.table.state.VersionReader;
+import io.tidewater.table.vector.RowBlock;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
@@ -222,7 +222,8 @@ public final class ExactReader {
                 .getFirst();
         Scan.Pass pass = scan.open();
         return environment
-                .inParallel(Collections.nCopies(Math.min(pass.parallelism(), readers), pass), ExactReader::digestOfShare)
+                .inParallel(
+                        Collections.nCopies(Math.min(pass.parallelism(), readers), pass), ExactReader::digestOfShare)
                 .stream()
                 .reduce(RowDigest.EMPTY, RowDigest::plus);
     }
@@ -232,7 +233,9 @@ public final class ExactReader {
         RowDigest digest = RowDigest.EMPTY;
         for (Batch batch; (batch = cursor.next()) != null; ) {
             digest = digest.plus(
-                    batch.columns().isEmpty() ? new RowDigest(batch.size(), 0) : RowDigest.of(new RowBlock(batch.columns())));
+                    batch.columns().isEmpty()
+                            ? new RowDigest(batch.size(), 0)
+                            : RowDigest.of(new RowBlock(batch.columns())));
         }
         return digest;
     }

@@ -134,8 +134,8 @@ class BorrowedArraysTest {
 
     private static Scan scan(long cacheBytes) {
         var caches = new TableCaches(
-                        new Storage(STORE, Environment.SYSTEM, cacheBytes, cacheBytes, null),
-                        new DeleteVectors(Environment.SYSTEM, STORE, 0));
+                new Storage(STORE, Environment.SYSTEM, cacheBytes, cacheBytes, null),
+                new DeleteVectors(Environment.SYSTEM, STORE, 0));
         return PageScan.scanOf(WHOLE, caches, new Reading(caches.storage(), Cancellation.NONE));
     }
 

@@ -2,12 +2,10 @@ package io.tidewater.scan.run;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.Collections;
 import com.google.common.collect.Lists;
 import com.google.common.primitives.Longs;
 import io.tidewater.base.Environment;
 import io.tidewater.base.Position;
-import io.tidewater.scan.Batch;
 import io.tidewater.scan.Cancellation;
 import io.tidewater.scan.Scan;
 import io.tidewater.scan.cache.Storage;
@@ -37,6 +35,7 @@ import io.tidewater.table.vector.Mask;
 import io.tidewater.testkit.MemoryStore;
 import io.tidewater.testkit.SeededEnvironment;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Objects;
@@ -85,8 +84,7 @@ class ColdScanTest {
             long low = valueOr0(tested, random.nextInt(FILES * FILE_ROWS));
             long high = random.nextInt(3) == 0 ? low : valueOr0(tested, random.nextInt(FILES * FILE_ROWS));
             Split split = split(parts, between(tested, low, high), summed);
-            Totals totals =
-                    drain(caches, split, 3);
+            Totals totals = drain(caches, split, 3);
 
             assertTotals(
                     totals,
@@ -243,8 +241,7 @@ class ColdScanTest {
     void theRowsOfAKeysFirstColumnAreEstimatedFromItsBounds() {
         List<Value> orders =
                 LongStream.range(0, 10).<Value>mapToObj(Value.OfLong::new).toList();
-        Scan scan =
-                open(caches(Environment.SYSTEM, 1, 1), split(BY_COLUMN, new Filter.In(1, orders), 4));
+        Scan scan = open(caches(Environment.SYSTEM, 1, 1), split(BY_COLUMN, new Filter.In(1, orders), 4));
 
         assertThat(scan.estimatedRows()).isEqualTo(10 * ROWS_PER_ORDER);
     }
@@ -292,7 +289,8 @@ class ColdScanTest {
         Scan.Pass pass = open(caches, split).open();
         var rows = new AtomicLong();
         var values = new LongSummaryStatistics();
-        caches.storage().environment()
+        caches.storage()
+                .environment()
                 .inParallel(Collections.nCopies(Math.min(pass.parallelism(), threads), pass), shared -> {
                     var own = new LongSummaryStatistics();
                     TableScan.until(shared.cursor()).forEachRemaining(batch -> {
