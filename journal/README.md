@@ -11,7 +11,7 @@ release that they name, so later work may have overtaken them. The [manual](../R
 | Capture and apply | [Batches and takeover](capture-batches.md), [several sources](several-sources.md), [adopting change files](apply-and-compaction.md), [purging](purging.md), [finding a key's row](key-lookup.md), [draining a backlog](draining-a-backlog.md), [shards](shards.md), [what the stream lacks](what-the-stream-lacks.md) |
 | Reading one position | [The head check](head-check.md), [an idle mirror's requests](idle-requests.md), [one request for each read](pins.md), [none at all](agreement.md), [one failed machine](one-machine-fails.md), [pending rows and masks](pending-rows.md), [staleness without clocks](max-staleness.md), [Iceberg's metadata](iceberg-catalog.md), [its types](iceberg-types.md), [three members of five](three-of-five.md), [slow nodes](slow-nodes.md), [what one failed node cost](one-failed-node.md), [reading the past](as-of.md) |
 | Running queries | [The wire protocol](wire-protocol.md), [translating SQL](query-translation.md), [generated queries](generated-queries.md), [collations](collations.md), [views](views.md), [DuckDB's rewrites](engine-rewrites.md), [feeding DuckDB](duckdb-bridge.md), [splits](splits.md), [reading by column](reading-by-column.md), [columns outside the heap](pieces.md), [what a query costs](query-cost.md), [small answers](small-answers.md), [many analysts](many-analysts.md), [reusing answers](result-cache.md), [maintaining recurring queries](maintained-queries.md), [what a session inherits](session-defaults.md), [runaway queries](sharing-a-node.md), [a worker for heavy ones](heavy-worker.md), [shapes at the peak](shapes-at-the-peak.md), [a second dashboard](a-second-dashboard.md), [one router](router.md), [exact sums of floats](exact-float-sums.md), [time zones](time-zones.md), [the catalog's facts](catalog-facts.md), [the source's functions](functions.md), [numerics and text](numerics-and-text.md), [narrowing large scans](narrowing-scans.md), [their garbage and cores](scan-garbage.md), [grouping in batches](grouping-in-batches.md), [streaming on codes](streaming.md), [kernels](kernels.md), [spreading](spreading.md), [key joins](key-joins.md), [scans at the peak](scans-at-the-peak.md), [large work](large-work.md), [nodes that join](joining-nodes.md) |
-| Tenants | [Timed runs of the portal](portal-on-one-node.md), [runs](tenant-runs.md), [building them in one pass](one-pass-builds.md), [strays](strays.md), [pricing indexes](index-prices.md), [which pages a node keeps](keeping-pages.md), [slices](slices.md), [hints from written values](written-values.md), [the Java executor](java-executor.md), [its expressions](vector-expressions.md), [its aggregates](aggregates-in-java.md), [a statement's fixed cost](fixed-cost.md), [large tenants](large-tenants.md), [their profile](large-tenants-profile.md), [overload](overload.md), [stalls](stalls.md), [warming up](warming-up.md), [the portal on many nodes](portal-on-many-nodes.md), [owners](tenant-owners.md), [slices at size](slices-at-size.md), [pages and one tail](pages-and-tail.md), [the tail at the peak](tail-at-the-peak.md), [sharing between panels](sharing-between-panels.md), [tenants of the full size](tenants-at-full-size.md), [building runs on all nodes](spread-builds.md), [queries across tenants](queries-across-tenants.md), [nodes for analyses](analysis-nodes.md), [one scheduler](one-scheduler.md), [lighter builds](lighter-builds.md), [keeping what is read](keeping-what-is-read.md) |
+| Tenants | [Timed runs of the portal](portal-on-one-node.md), [runs](tenant-runs.md), [building them in one pass](one-pass-builds.md), [strays](strays.md), [pricing indexes](index-prices.md), [which pages a node keeps](keeping-pages.md), [slices](slices.md), [hints from written values](written-values.md), [the Java executor](java-executor.md), [its expressions](vector-expressions.md), [its aggregates](aggregates-in-java.md), [a statement's fixed cost](fixed-cost.md), [large tenants](large-tenants.md), [their profile](large-tenants-profile.md), [overload](overload.md), [stalls](stalls.md), [warming up](warming-up.md), [the portal on many nodes](portal-on-many-nodes.md), [owners](tenant-owners.md), [slices at size](slices-at-size.md), [pages and one tail](pages-and-tail.md), [the tail at the peak](tail-at-the-peak.md), [sharing between panels](sharing-between-panels.md), [tenants of the full size](tenants-at-full-size.md), [building runs on all nodes](spread-builds.md), [queries across tenants](queries-across-tenants.md), [nodes for analyses](analysis-nodes.md), [one scheduler](one-scheduler.md), [lighter builds](lighter-builds.md), [keeping what is read](keeping-what-is-read.md), [grouping by codes](grouping-by-codes.md) |
 | Tools | [Metrics and `EXPLAIN ANALYZE`](metrics-and-explain.md), [catalogs and everyday SQL](tool-catalogs.md), [a PostgreSQL for rare SQL](companion.md), [the mirror's own views](own-views.md), [materialized views](materialized-views.md), [own tables](own-tables.md) |
 | Access | [Roles and privileges](source-access.md), [row security](row-security.md), [the policies that real schemas have](policy-forms.md), [exclusions that fail closed](allow-list.md), [limits and a record](limits-and-record.md) |
 | PostgreSQL | [Reading a slot fast](postgres-slot.md), [following the peak](postgres-peak.md), [sparing the primary](sparing-the-primary.md), [senders in turn](senders-in-turn.md), [beside an open transaction](beside-an-open-transaction.md), [searching without a key](searching-without-a-key.md), [what is installed](postgres-installation.md), [DDL and failovers](postgres-copy-and-ddl.md), [copies, large values and the audit](postgres-copies.md), [standbys and replaced values](copies-and-standbys.md), [one table at a time](one-table-at-a-time.md), [unexplained files](unexplained-files.md), [what hides unseen DDL](hidden-ddl.md), [costs that grew with the schema](many-tables.md), [positions after a restore](skipped-positions.md), [columns that name objects](naming-columns.md), [figures up to 0.4.0](postgres-figures.md) |
