@@ -7,7 +7,7 @@ release that they name, so later work may have overtaken them. The [manual](../R
 
 | part | decisions |
 |---|---|
-| Stored data | [Format 5](format-5.md), [packed pages](packed-pages.md), [our own Parquet codecs](parquet-codecs.md), [the version log](version-log.md), [paging the feed](feed-pages.md), [indexes](indexes.md), [a feed that outlasts copies](feed-history.md), [what cannot be told](what-cannot-be-told.md), [history](history.md), [earlier formats](earlier-formats.md) |
+| Stored data | [Format 5](format-5.md), [upgrading from 0.5.1](upgrade-from-0.5.1.md), [packed pages](packed-pages.md), [our own Parquet codecs](parquet-codecs.md), [the version log](version-log.md), [paging the feed](feed-pages.md), [indexes](indexes.md), [a feed that outlasts copies](feed-history.md), [what cannot be told](what-cannot-be-told.md), [history](history.md), [earlier formats](earlier-formats.md) |
 | Capture and apply | [Batches and takeover](capture-batches.md), [several sources](several-sources.md), [adopting change files](apply-and-compaction.md), [purging](purging.md), [finding a key's row](key-lookup.md), [draining a backlog](draining-a-backlog.md), [shards](shards.md), [what the stream lacks](what-the-stream-lacks.md) |
 | Reading one position | [The head check](head-check.md), [an idle mirror's requests](idle-requests.md), [one request for each read](pins.md), [none at all](agreement.md), [one failed machine](one-machine-fails.md), [pending rows and masks](pending-rows.md), [staleness without clocks](max-staleness.md), [Iceberg's metadata](iceberg-catalog.md), [its types](iceberg-types.md), [three members of five](three-of-five.md), [slow nodes](slow-nodes.md), [what one failed node cost](one-failed-node.md), [reading the past](as-of.md) |
 | Running queries | [The wire protocol](wire-protocol.md), [translating SQL](query-translation.md), [generated queries](generated-queries.md), [collations](collations.md), [views](views.md), [DuckDB's rewrites](engine-rewrites.md), [feeding DuckDB](duckdb-bridge.md), [splits](splits.md), [reading by column](reading-by-column.md), [columns outside the heap](pieces.md), [what a query costs](query-cost.md), [small answers](small-answers.md), [many analysts](many-analysts.md), [reusing answers](result-cache.md), [maintaining recurring queries](maintained-queries.md), [what a session inherits](session-defaults.md), [runaway queries](sharing-a-node.md), [a worker for heavy ones](heavy-worker.md), [shapes at the peak](shapes-at-the-peak.md), [a second dashboard](a-second-dashboard.md), [one router](router.md), [exact sums of floats](exact-float-sums.md), [time zones](time-zones.md), [the catalog's facts](catalog-facts.md), [the source's functions](functions.md), [numerics and text](numerics-and-text.md), [narrowing large scans](narrowing-scans.md), [their garbage and cores](scan-garbage.md), [grouping in batches](grouping-in-batches.md), [streaming on codes](streaming.md), [kernels](kernels.md), [spreading](spreading.md), [key joins](key-joins.md), [scans at the peak](scans-at-the-peak.md), [large work](large-work.md), [nodes that join](joining-nodes.md) |

@@ -26,17 +26,14 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Every release opens what the earlier ones stored. {@code store-release.sh} made these clusters, which never change. */
+/** Every release opens what the earlier ones stored. The scripts beside these clusters made them, and they never change. */
 class StoredReleaseIT {
     private static final String ITEMS = "SELECT * FROM items ORDER BY shipment, line";
 
     @ParameterizedTest
-    @ValueSource(strings = {"0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.5.1"})
+    @ValueSource(strings = {"0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.5.1", "0.6.0"})
     void opensWholeAndGoesOn(String release, @TempDir Path dir, @TempDir Path scratch) throws SQLException {
-        Path archive = TestCluster.ROOT.resolve("testing/cluster/src/test/releases", release + ".tar.gz");
-        TestCluster.execute(new ProcessBuilder("tar", "-C", dir.toString(), "-xzf", archive.toString()))
-                .succeeded();
-        moveToFreePorts(LocalCluster.open(dir), scratch);
+        unpack(release, dir, scratch);
         try (TestCluster cluster = TestCluster.up(dir);
                 Connection source = cluster.source();
                 Connection live = cluster.mirror("live");
@@ -71,6 +68,30 @@ class StoredReleaseIT {
         }
     }
 
+    /** Its databases are gone, so capture is not started. */
+    @ParameterizedTest
+    @ValueSource(strings = "0.6.0")
+    void aMirrorOfTwoSourcesHasItsPagesHistoryAndOwnTable(String release, @TempDir Path dir, @TempDir Path scratch)
+            throws SQLException {
+        unpack(release + "-sources", dir, scratch);
+        try (var cluster = new TestCluster(dir)) {
+            cluster.run("start store-1").succeeded();
+            cluster.run("start query-1").succeeded();
+            try (Connection live = cluster.mirror("live")) {
+                String ofTenant = "SELECT count(*), sum(amount), max(note) FROM orders JOIN lines ON order_id = id WHERE tenant = 7";
+                assertThat(rows(live, ofTenant)).containsExactly("60|120.00|note 6");
+                assertThat(rows(live, "EXPLAIN " + ofTenant))
+                        .anyMatch(line -> line.contains("covering index on tenant"))
+                        .anyMatch(line -> line.contains("covering index on order_id"));
+                assertThat(rows(live, "SELECT sum(total) FROM orders JOIN billing.invoices ON order_id = id WHERE id > 1"))
+                        .containsExactly("50");
+                assertThat(rows(live, "SELECT price, _ended_by FROM \"prices$history\" ORDER BY 1"))
+                        .containsExactly("10|update", "11|null", "20|delete");
+                assertThat(rows(live, "TABLE own.totals")).containsExactly("60");
+            }
+        }
+    }
+
     @Test
     void aNewerFormatIsRefusedInOneLine(@TempDir Path dir) {
         try (TestCluster cluster = TestCluster.small(dir);
@@ -100,7 +121,12 @@ class StoredReleaseIT {
                 .array();
     }
 
-    private static void moveToFreePorts(LocalCluster stored, Path scratch) {
+    /** Its nodes get free ports. */
+    private static void unpack(String name, Path dir, Path scratch) {
+        Path archive = TestCluster.ROOT.resolve("testing/cluster/src/test/releases", name + ".tar.gz");
+        TestCluster.execute(new ProcessBuilder("tar", "-C", dir.toString(), "-xzf", archive.toString()))
+                .succeeded();
+        LocalCluster stored = LocalCluster.open(dir);
         ClusterConfig fresh = LocalCluster.prepare(scratch, new ClusterPlan(Map.of(), Optional.empty(), Map.of()))
                 .config();
         stored.reconfigured(stored.config()
@@ -109,7 +135,7 @@ class StoredReleaseIT {
                                 node.name(),
                                 node.role(),
                                 node.host(),
-                                fresh.node(node.name()).port(),
+                                fresh.node(node.name().replace("capture", "source")).port(),
                                 node.dataDir()))
                         .toList()));
     }
