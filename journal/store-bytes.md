@@ -38,3 +38,11 @@ all three homes have just read theirs and its own unlisting has committed. So no
 - Before it drops a spare copy, a node has the homes prove theirs. It gave the silent one 20 s for every four objects, and repaired nothing meanwhile. It now waits 2 s and an allowance for the object's size, once.
 
 After both, none of 240 failed or took over 10 s. We had first blamed the sweep, which took 64 s to go round however few files there were. It was not the cause, but small shards now share a step.
+
+## A new node placed uploads by too few peers
+
+`aLargeUploadKeepsACopyOnTheNodeThatReceivesIt` once kept 19 of 24 uploads on their node, where it wants 20. Chance loses one in 4,096.
+A node serves as soon as it knows two members, and learns of the others at its next heartbeat. In three starts of ten, the receiving node knew only three, four or five of the six at the first upload. No peer ever looked unwell.
+An id that is drawn among three belongs elsewhere half of the time, and its copy rightly moves. Those runs lost one upload at most. Five take a later heartbeat or faster uploads, which we did not reproduce.
+
+So the test began before the store had formed. Its receiving node now joins last, and the limit is the same.

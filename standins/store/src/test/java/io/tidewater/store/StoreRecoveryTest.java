@@ -14,7 +14,6 @@ import io.tidewater.objects.S3Location;
 import io.tidewater.objects.StoreException;
 import io.tidewater.store.namespace.Command;
 import io.tidewater.store.namespace.NamespaceClient;
-import io.tidewater.testkit.KnownBug;
 import io.tidewater.testkit.Slow;
 import io.tidewater.testkit.TestNodes;
 import java.io.IOException;
@@ -69,12 +68,11 @@ class StoreRecoveryTest {
     }
 
     @Test
-    @KnownBug(
-            value = "On a busy machine more uploads leave no copy on their node",
-            failsWith = "greater than or equal to 20",
-            intermittent = true)
     void aLargeUploadKeepsACopyOnTheNodeThatReceivesIt() {
-        try (var store = new TestStore(directory, 6, Map.of()).startAll()) {
+        try (var store = new TestStore(directory, 6, Map.of())) {
+            // It joins last, and so knows all nodes. Otherwise it places by fewer until its next heartbeat, and those copies move.
+            store.start(0, 1, 2, 3, 4);
+            store.start(5);
             S3Location all = S3Location.of(store.config);
             try (var client = store.client(
                     new S3Location(all.endpoints().subList(5, 6), all.region(), all.bucket(), all.prefix()))) {
