@@ -61,6 +61,10 @@ Thirty-nine forms of query aimed at the rules of division, over ten kinds of key
 A fourth run, with ICU keys, ran two scripts at once that each wrote to the table that the other compared, so neither knew its position: 377 answers were equal and 8 differed.
 With the same seeds and one writer at a time, all 87 were equal, 23 of them through the narrow index. That repeat was shorter.
 
+A longer one, before 0.6.0, had a new script, since the first was not kept. One writer changed three pairs of tables, each with 40,000 orders, keyed by German, Swedish and numeric ICU collations. Keys mixed cases, accents, punctuation, digits and prefixes of 47 bytes.
+Four readers, one in `applied` and one under a policy, drew ranges, prefixes, lists, joins and groupings for 200 s, on seed 4. Beside 318 commits, all 3,171 answers equalled PostgreSQL's at the same snapshot, and none failed.
+2,110 had a spread plan and 315 named an index, only 14 of them a narrow one.
+
 A query that overflows can take seconds to fail on busy cores, and once took 34 s: one stack showed it waiting for DuckDB. With a cache of 2 MB, ordinary queries took up to 30 s, on nodes that had just started.
 
 Not tested: stints, tables of millions of rows, a rewrite of a table, and answers from shapes. Sums of floats had only exact terms, and groupings were compared with minus zero as zero.
