@@ -28,7 +28,7 @@ sql "CREATE TABLE orders (id int PRIMARY KEY, tenant int, note text);
   --set apply.interval=1s --set history.tables=prices
 eval "$("$tidewater" env --dir "$cluster")"
 await "SELECT count(*) = 2 FROM tidewater.indexes WHERE covered_rows = target_rows"
-await 'SELECT count(*) = 2 FROM "prices$history"'
+await "SELECT count(*) = 2 FROM \"prices\$history\""
 sql "UPDATE orders SET tenant = 7 WHERE id = 8; DELETE FROM lines WHERE order_id = 107;
   UPDATE prices SET price = 11 WHERE id = 1; DELETE FROM prices WHERE id = 2"
 await "SELECT count(*) = 1 FROM prices"

@@ -70,7 +70,8 @@ class StoreRecoveryTest {
     @Test
     void aLargeUploadKeepsACopyOnTheNodeThatReceivesIt() {
         try (var store = new TestStore(directory, 6, Map.of())) {
-            // It joins last, and so knows all nodes. Otherwise it places by fewer until its next heartbeat, and those copies move.
+            // It joins last, and so knows all nodes. Otherwise it places by fewer until its next heartbeat, and those
+            // copies move.
             store.start(0, 1, 2, 3, 4);
             store.start(5);
             S3Location all = S3Location.of(store.config);

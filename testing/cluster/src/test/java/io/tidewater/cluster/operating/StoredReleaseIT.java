@@ -78,12 +78,15 @@ class StoredReleaseIT {
             cluster.run("start store-1").succeeded();
             cluster.run("start query-1").succeeded();
             try (Connection live = cluster.mirror("live")) {
-                String ofTenant = "SELECT count(*), sum(amount), max(note) FROM orders JOIN lines ON order_id = id WHERE tenant = 7";
+                String ofTenant =
+                        "SELECT count(*), sum(amount), max(note) FROM orders JOIN lines ON order_id = id WHERE tenant = 7";
                 assertThat(rows(live, ofTenant)).containsExactly("60|120.00|note 6");
                 assertThat(rows(live, "EXPLAIN " + ofTenant))
                         .anyMatch(line -> line.contains("covering index on tenant"))
                         .anyMatch(line -> line.contains("covering index on order_id"));
-                assertThat(rows(live, "SELECT sum(total) FROM orders JOIN billing.invoices ON order_id = id WHERE id > 1"))
+                assertThat(rows(
+                                live,
+                                "SELECT sum(total) FROM orders JOIN billing.invoices ON order_id = id WHERE id > 1"))
                         .containsExactly("50");
                 assertThat(rows(live, "SELECT price, _ended_by FROM \"prices$history\" ORDER BY 1"))
                         .containsExactly("10|update", "11|null", "20|delete");
@@ -135,7 +138,8 @@ class StoredReleaseIT {
                                 node.name(),
                                 node.role(),
                                 node.host(),
-                                fresh.node(node.name().replace("capture", "source")).port(),
+                                fresh.node(node.name().replace("capture", "source"))
+                                        .port(),
                                 node.dataDir()))
                         .toList()));
     }
