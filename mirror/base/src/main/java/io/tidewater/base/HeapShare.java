@@ -10,7 +10,7 @@ public enum HeapShare {
     /** What {@link MemoryAccount#CLIENTS} may hold before the cache gives way. */
     CLIENTS(15),
     MAINTAINED_QUERIES(16),
-    TRANSLATIONS(5),
+    TRANSLATIONS(4),
     RESULT_CACHE(2),
     /** What the cache outside the heap keeps on it. */
     PIECE_HANDLES(4),
