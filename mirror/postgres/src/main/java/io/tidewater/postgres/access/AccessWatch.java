@@ -4,8 +4,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.HashMultimap;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.ListMultimap;
+import com.google.common.collect.SetMultimap;
 import io.tidewater.base.Environment;
 import io.tidewater.base.Json;
 import io.tidewater.postgres.connection.SourceConnection;
@@ -25,6 +27,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedSet;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
@@ -196,6 +199,7 @@ public final class AccessWatch {
                                     Json.text(whole(relation, hasHadColumnReaders(oid, catalog), byTable.get(oid)))));
         });
         long position = catalog.endOfLog() + catalog.positionShift();
+        SetMultimap<Long, Long> guardedBy = guardedByOtherTables(catalog, byTable);
         catalog.outlines()
                 .forEach((kind, rows) -> rows.forEach((oid, row) -> {
                     String name = kind.entry(oid);
@@ -204,7 +208,12 @@ public final class AccessWatch {
                                             .rowSecurity()
                             ? byTable.get(oid)
                             : List.of();
-                    IntPredicate isTested = column -> inForce.stream().anyMatch(policy -> policy.tests(oid, column));
+                    IntPredicate isTested = column -> tests(inForce, oid, column);
+                    Set<Long> guarded = kind == Kind.RELATION_OUTLINE ? guardedBy.get(oid) : Set.of();
+                    IntPredicate beginsToGuard = column -> guarded.stream()
+                            .anyMatch(other ->
+                                    tests(byTable.get(other), oid, column) && !tests(knownInForce(other), oid, column));
+                    boolean isUnused = inForce.isEmpty() && guarded.isEmpty();
                     entries.put(
                             name,
                             unchanged(
@@ -212,12 +221,15 @@ public final class AccessWatch {
                                             row,
                                             it -> requireNonNull(it.outlines().get(kind))
                                                     .get(oid))
-                                    .filter(_ -> inForce.isEmpty())
+                                    .filter(_ -> isUnused)
                                     .orElseGet(() -> Json.text(row.after(
                                             outlineKnownAs(name),
                                             position,
                                             isTested,
-                                            () -> inForce.isEmpty() ? 0 : ruledUnseen(row, isTested, position)))));
+                                            beginsToGuard,
+                                            () -> isUnused
+                                                    ? 0
+                                                    : ruledUnseen(row, isTested.or(beginsToGuard), position)))));
                 }));
         if (!entries.equals(numbered.values())) {
             numbered = Attributes.of(entries);
@@ -226,6 +238,30 @@ public final class AccessWatch {
         var look = new Look(catalog, numbered, number, due.isEmpty());
         known = known.updated(Attributes.NONE.withTopic(SourceAccess.TOPIC, look.entries));
         return look;
+    }
+
+    /** For each table, the others whose policies in force read it. */
+    private static SetMultimap<Long, Long> guardedByOtherTables(
+            AccessCatalog catalog, ListMultimap<Long, Policy> byTable) {
+        SetMultimap<Long, Long> guarded = HashMultimap.create();
+        catalog.relations()
+                .forEach((oid, relation) -> byTable.get(oid).stream()
+                        .flatMap(policy -> policy.condition().stream())
+                        .flatMap(condition -> condition.inputs().stream())
+                        .filter(input -> relation.rowSecurity() && input.oid() != oid)
+                        .forEach(input -> guarded.put(input.oid(), oid)));
+        return guarded;
+    }
+
+    private List<Policy> knownInForce(long table) {
+        return known.relation(table)
+                .filter(RelationAccess::rowSecurity)
+                .map(RelationAccess::policies)
+                .orElse(List.of());
+    }
+
+    private static boolean tests(List<Policy> policies, long table, int column) {
+        return policies.stream().anyMatch(policy -> policy.tests(table, column));
     }
 
     /** A table may have been loaded from a dump, which keeps only names, or have been made and altered between two looks. */

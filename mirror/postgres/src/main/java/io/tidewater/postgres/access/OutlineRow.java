@@ -93,10 +93,15 @@ record OutlineRow(
     /**
      * @param position one that has every commit which the look has seen
      * @param isTested whether a policy in force tests the column of a number
+     * @param beginsToGuard whether another table's policies test it, and did not at the look before
      * @param ruledUnseen the {@link ObjectOutline#ruledSince} of a table that has no earlier outline
      */
     ObjectOutline after(
-            Optional<ObjectOutline> earlier, long position, IntPredicate isTested, LongSupplier ruledUnseen) {
+            Optional<ObjectOutline> earlier,
+            long position,
+            IntPredicate isTested,
+            IntPredicate beginsToGuard,
+            LongSupplier ruledUnseen) {
         List<Integer> added = earlier.stream()
                 .flatMap(known -> Stream.concat(
                         known.unruled().stream(),
@@ -120,7 +125,7 @@ record OutlineRow(
                         .distinct()
                         .sorted()
                         .toList(),
-                added.stream().anyMatch(isTested::test)
+                added.stream().anyMatch(isTested.or(beginsToGuard)::test)
                         ? position
                         : Math.min(
                                 position, earlier.map(ObjectOutline::ruledSince).orElseGet(ruledUnseen::getAsLong)),

@@ -34,19 +34,20 @@ public record UnfilledColumn(Mirrored table, int source, long until, boolean byV
                 outlines(table.schema(), rights.access())
                         .forEach(it -> found.add(new UnfilledColumn(table, it.source(), it.ruledSince(), false)));
             }
-            if (Redefinitions.lendsRows(loan, namespace, rights)) {
-                long defined = viewsSince(loan, namespace, rights.access());
-                for (AccessBasis.Read read : loan.reads()) {
-                    Mirrored table = namespace.mirrored(read.relation());
-                    if (table != null && table.isTable()) {
-                        outlines(table.schema(), rights.access()).forEach(it -> {
-                            boolean readsAdded = table.schema().sourceColumns().stream()
-                                    .anyMatch(column -> it.unruled().contains(column.number())
-                                            && Redefinitions.isScanned(plan.scans(), read.relation(), column));
-                            long until = Math.max(it.ruledSince(), readsAdded ? defined : 0);
-                            found.add(new UnfilledColumn(table, it.source(), until, true));
-                        });
-                    }
+            boolean lends = Redefinitions.lendsRows(loan, namespace, rights);
+            long defined = definedSince(loan, namespace, rights.access());
+            for (AccessBasis.Read read : loan.reads()) {
+                Mirrored table = namespace.mirrored(read.relation());
+                boolean guardsOthers = loan.secured().stream()
+                        .anyMatch(secured -> !secured.relation().equals(read.relation()));
+                if (table != null && table.isTable() && (lends || guardsOthers)) {
+                    outlines(table.schema(), rights.access()).forEach(it -> {
+                        boolean readsAdded = table.schema().sourceColumns().stream()
+                                .anyMatch(column -> it.unruled().contains(column.number())
+                                        && Redefinitions.isScanned(plan.scans(), read.relation(), column));
+                        long until = Math.max(it.ruledSince(), readsAdded ? defined : 0);
+                        found.add(new UnfilledColumn(table, it.source(), until, !guardsOthers));
+                    });
                 }
             }
         }
@@ -58,12 +59,16 @@ public record UnfilledColumn(Mirrored table, int source, long until, boolean byV
                 .flatMap(oid -> record.outline(SourceAccess.Kind.RELATION_OUTLINE, oid).stream());
     }
 
-    private static long viewsSince(AccessBasis.Loan loan, RelationNamespace namespace, SourceAccess record) {
-        return loan.reads().stream()
+    /** Capture does not see which columns a policy tests through a view or a function, so their own arrival stands for the rule's. */
+    private static long definedSince(AccessBasis.Loan loan, RelationNamespace namespace, SourceAccess record) {
+        Stream<ObjectOutline> views = loan.reads().stream()
                 .flatMap(read -> read.relation() instanceof Relation.SourceView view
                         ? namespace.views().find(QualifiedName.of(view)).stream()
                         : Stream.empty())
-                .flatMap(view -> record.outline(SourceAccess.Kind.RELATION_OUTLINE, view.oid()).stream())
+                .flatMap(view -> record.outline(SourceAccess.Kind.RELATION_OUTLINE, view.oid()).stream());
+        Stream<ObjectOutline> functions = loan.calls().stream()
+                .flatMap(function -> record.outline(SourceAccess.Kind.FUNCTION_OUTLINE, function.oid()).stream());
+        return Stream.concat(views, functions)
                 .mapToLong(ObjectOutline::since)
                 .max()
                 .orElse(0);

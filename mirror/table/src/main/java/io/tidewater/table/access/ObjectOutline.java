@@ -14,7 +14,7 @@ import java.util.Objects;
  * @param parts stand for its definition. It may gain more and still mean the same, as an enum gains labels.
  * @param stamp that of the {@link SourceFunction} which has this definition, or 0
  * @param since a position from which on it has had this definition. It may have had it a little longer.
- * @param unruled the numbers of the columns that were added to a table, and that no policy has tested yet
+ * @param unruled the numbers of the columns that were added to a table, and that none of its own policies has tested yet
  * @param ruledSince the last position at which policies began to test such a column, or 0. Before it, the column may have been unfilled.
  * @param source the number of the source whose name and position those are
  */

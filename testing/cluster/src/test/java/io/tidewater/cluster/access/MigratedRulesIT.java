@@ -9,6 +9,7 @@ import com.google.common.collect.LinkedListMultimap;
 import com.google.common.collect.ListMultimap;
 import io.tidewater.cluster.TestCluster;
 import io.tidewater.testkit.Eventually;
+import io.tidewater.testkit.KnownBug;
 import io.tidewater.testkit.TestPostgres;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -129,6 +130,74 @@ class MigratedRulesIT {
             }
             update(applied, "RESET statement_timeout");
             assertThat(outcome(applied, query)).isEqualTo("[1]");
+        }
+    }
+
+    @Test
+    void norToOneOfAnotherTableThatItReads() throws SQLException {
+        update(admin, """
+                CREATE TABLE public.joined AS SELECT generate_series(1, 3) AS id;
+                CREATE TABLE public.joined_parent AS TABLE public.joined;
+                CREATE TABLE public.helped AS TABLE public.joined;
+                CREATE TABLE public.helped_parent AS TABLE public.joined""");
+        cluster.awaitPostgres();
+        update(admin, """
+                ALTER TABLE public.joined_parent ADD who text DEFAULT 'ann';
+                ALTER TABLE public.helped_parent ADD who text DEFAULT 'ann'""");
+        cluster.awaitPostgres();
+        List<String> queries = List.of("TABLE joined", "TABLE helped");
+        try (Connection live = ann.connect("live");
+                Connection applied = ann.connect("applied")) {
+            cluster.run("pause apply").succeeded();
+            try {
+                update(admin, """
+                        UPDATE public.joined_parent SET who = 'bob' WHERE id > 1;
+                        UPDATE public.helped_parent SET who = 'bob' WHERE id > 1""");
+                update(admin, """
+                        CREATE FUNCTION public.anns() RETURNS SETOF int STABLE SECURITY DEFINER LANGUAGE sql
+                          AS $$SELECT id FROM public.helped_parent WHERE who = 'ann'$$;
+                        ALTER TABLE public.joined ENABLE ROW LEVEL SECURITY;
+                        ALTER TABLE public.helped ENABLE ROW LEVEL SECURITY;
+                        CREATE POLICY own ON public.joined USING (id IN (SELECT p.id FROM public.joined_parent p WHERE who = current_user));
+                        CREATE POLICY own ON public.helped USING (id IN (SELECT public.anns()));
+                        GRANT SELECT ON public.joined, public.joined_parent, public.helped TO ann""");
+                awaitSource(live);
+                update(applied, "SET statement_timeout = '2s'");
+                for (String query : queries) {
+                    assertThat(outcome(live, query)).as(query).isEqualTo("[1]");
+                    assertThat(outcome(applied, query)).as(query).isIn("55000", "57014");
+                }
+            } finally {
+                cluster.run("resume apply").succeeded();
+            }
+            update(applied, "RESET statement_timeout");
+            for (String query : queries) {
+                assertThat(outcome(applied, query)).as(query).isEqualTo("[1]");
+            }
+        }
+    }
+
+    @Test
+    @KnownBug(value = "Only the first policy that tests an added column counts", failsWith = "before the backfill")
+    void norToOneThatAnotherRolesPolicyTestedFirst() throws SQLException {
+        update(admin, "CREATE TABLE public.twice AS SELECT generate_series(1, 3) AS id");
+        cluster.awaitPostgres();
+        update(admin, """
+                ALTER TABLE public.twice ADD who text DEFAULT 'ann', ENABLE ROW LEVEL SECURITY;
+                CREATE POLICY kept ON public.twice TO keeper USING (who IS NOT NULL)""");
+        try (Connection live = ann.connect("live")) {
+            awaitSource(live);
+            awaitSource(live);
+            String between = rows(live, "SELECT tidewater_position()").getFirst();
+            update(admin, """
+                    UPDATE public.twice SET who = 'bob' WHERE id > 1;
+                    CREATE POLICY own ON public.twice TO ann USING (who = current_user);
+                    GRANT SELECT ON public.twice TO ann""");
+            awaitSource(live);
+            update(live, "SET tidewater.as_of = " + between);
+            assertThat(outcome(live, "SELECT id FROM twice"))
+                    .as("before the backfill")
+                    .isEqualTo("55000");
         }
     }
 
