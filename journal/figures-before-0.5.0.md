@@ -145,3 +145,18 @@ The table is worked out from those runs, for a month at a constant peak and S3's
 | For a portal, keeping rows by tenant | 4 objects and a listing a second, and 0.4 TB | $75 |
 
 Reads of `live` send no request to the store to prove their position. Up to five query nodes poll the log, and pass its entries to the rest (figures).
+
+## Large queries before 0.6.0
+
+The geometric mean of one warm node's time over that of DuckDB reading Parquet. Both had the same 8 of an AMD EPYC's 32 cores, with other such runs beside them, and the node had default threads and no result cache, shapes or indexes.
+Each figure is one run, with the median of three for each query. All answers agreed.
+
+| queries | database | ratio | target |
+|---|---|---|---|
+| TPC-H at scale 1 | `C.UTF-8` | **0.64** | 0.5 |
+| TPC-H at scale 1 | `en_US.UTF-8` | **0.78** | 0.5 |
+| TPC-H at scale 3 | `en_US.UTF-8` | **0.70** | 0.5 |
+| Scale 1 with `query.memory_cache=50MB` | `en_US.UTF-8` | **1.15, 1.11** | 1.0 |
+| One table of 10M page views | `C.UTF-8` | **0.80** | 0.7 |
+
+The single table under `en_US.UTF-8`, and the target of never being slower than parallel PostgreSQL, have been measured only [on an overloaded machine](collations.md#on-bytes). There, 5M rows took **0.92** of the time of DuckDB, which orders by bytes, and **two of 16 queries that order text were slower than PostgreSQL.**

@@ -118,13 +118,19 @@ That is 1.12 times on average and 1.24 in the last step, against a target of 1.2
 
 The host disturbed the first. One quiet run of 0.4.0 cannot tell whether its lead of under a millisecond is real.
 
-Three more pairs, at `6cbd1e8f`, are [in the manual](../docs/reference/performance.md#five-panels). There too 0.4.0 led by about a millisecond, and its commits' p99 was lower. Neither was traced.
+In three more pairs, `6cbd1e8f` had p99s of 8.5, 9.0 and 9.3 ms for dashboards and 67, 57 and 50 for commits. 0.4.0 had 38.9 (disturbed), 7.7 and 8.1, and 1,034, 26 and 42. There too 0.4.0 led by about a millisecond, and its commits' p99 was lower. Neither was traced.
 
 ## Events at `cb7a3a11`
 
     scripts/portal --target mirror --scale 20 --queries 3000,5000,5000 --duration 15s --checked 30 --events giant,restart,backlog
 
-[The manual](../docs/reference/performance.md#the-portal-on-one-node) has its last three steps, which ended after 700 s. A time limit stopped its checks 160 s later, and the output of the earlier steps, the giant transaction's too, was not kept.
+| event | CPU for each, ms | p99, ms | lag, s |
+|---|---|---|---|
+| A minute after a kill | 1.38 | 35 | 1.1 |
+| With 30M rows pending | 2.14 | **77**, and **25 timed out** | 1.1 |
+| Once those were applied | 2.03 | 59, and **20 timed out** | 1.1 |
+
+Those are its last three steps, which ended after 700 s. A time limit stopped its checks 160 s later, and the output of the earlier steps, the giant transaction's too, was not kept.
 The backlog took the p99 to 2.2 times that of the step before, against a target of 1.5. The largest tenants' p99 went from 0.6 to 9.8 s, and was 9.5 s afterwards.
 
 ## Memberships
