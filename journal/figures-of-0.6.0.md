@@ -23,6 +23,9 @@ The whole job ran from the tarball, with 100M rows at the start and for five min
 | build | waited | dashboards' p50, p99, slowest | commits' p99 | staleness p99 | cores: capture and apply, queries | objects in the last two quarters | gates |
 |---|---|---|---|---|---|---|---|
 | B | 302 | 1.9, 10.2, 130 | 433 | 1,591 | 1.84, 2.87 | 1,127 and 1,164 | **missed,** for the commits' p99 |
+| `d5193d28f`, from a checkout, for two minutes | 25 | 2.0, 11.3, 40 | 211 | 1,494 | 1.83, 3.14 | 999 and 985 | **missed,** for the same |
+
+So the p99 of 10 ms is shown only from 10M rows. 0.5.1 was not run from 100M.
 
 ## The three scale failures
 
@@ -101,7 +104,14 @@ A cell has the CPU for a query, the tenants' p99, and how many queries failed. A
 | `46104b29b` | 0.91, 9 | 0.74, 12 | 0.74, 24 | 0.71, 82, 31 | 0.54, 10,000, 4,636 |
 
 At 20M rows a query takes a third less CPU at 5,000 a second. **At 2M rows it takes 6% to 17% more** at 12,000 and 16,000, and a third to three quarters more with seed 2.
-That run was not profiled, so we do not know whether the seed or the start was the cause. A full node now refuses queries where 0.5.1 made them wait.
+A full node now refuses queries where 0.5.1 made them wait.
+
+Seed 2 was run again at `d5193d28f`, twice at once and without checks (waited 16). It was worse. No template took over 7% of the cost, and no profile was taken, so **the cause is open.**
+
+| 2M rows, after 35 s | 6,000 | 12,000 | 16,000 | 12,000 | 6,000 |
+|---|---|---|---|---|---|
+| One half | 1.40, 680, 240 | 1.16, 10,000, 1,978 | 0.89, 10,000, 2,199 | 0.73, 10,000, 1,238 | 1.07, 17 |
+| The other | 1.34, 623, 450 | 1.14, 10,000, 2,757 | 1.00, 10,000, 3,805 | 0.82, 10,000, 3,143 | 1.16, 26 |
 
 ## Large queries
 
