@@ -83,7 +83,11 @@ final class DuckDbProfile {
     }
 
     private static long rows(JsonNode step) {
-        return step.path("operator_cardinality").asLong();
+        // The rows of a correlated join leave through its second input.
+        boolean correlated = step.path("operator_type").asText().endsWith("DELIM_JOIN");
+        return (correlated ? step.path("children").path(1) : step)
+                .path("operator_cardinality")
+                .asLong();
     }
 
     /** With its inputs', on all threads. */

@@ -407,9 +407,11 @@ public final class QueryRunner implements AutoCloseable {
         QueryPlan expected = query.reading().translated().plan();
         Tenant tenant = tenants.of(expected);
         var held = new AtomicReference<FullPools.Hold>();
+        // The wait for a position holds no files, so it does not count toward the read's age.
+        var positionedNanos = new AtomicReference<Long>();
         var running = new RunningQuery(tenant, recent.traffic(), () -> {
             reads.checkWanted();
-            reads.checkAge(startNanos);
+            Optional.ofNullable(positionedNanos.get()).ifPresent(reads::checkAge);
             Optional.ofNullable(held.get()).ifPresent(FullPools.Hold::check);
         });
         running.mustEndWithin(client.nanosUntilTimeout());
@@ -422,6 +424,7 @@ public final class QueryRunner implements AutoCloseable {
         var signals = new RowSignals(shared, client);
         Function<@Nullable Snapshot, T> work = snapshot -> QueryEngine.work(reads::checkWanted, () -> {
             if (snapshot != null) {
+                positionedNanos.compareAndSet(null, environment.nanoTime());
                 description.check(snapshot, query.query());
             }
             Optional<Snapshot> defining = Optional.ofNullable(snapshot).or(reads::likely);

@@ -19,6 +19,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -93,6 +95,22 @@ class TableHistoryIT {
         try (TestPostgres _ = postgres;
                 TestCluster _ = cluster) {
             source.close();
+        }
+    }
+
+    @Test
+    void aWaitForAPositionMayOutlastTheRetention() throws SQLException {
+        cluster.run("pause apply").succeeded();
+        CompletableFuture<Void> resumed = CompletableFuture.runAsync(
+                () -> cluster.run("resume apply").succeeded(), CompletableFuture.delayedExecutor(5, TimeUnit.SECONDS));
+        try (Connection applied = cluster.mirror("applied")) {
+            update(
+                    applied,
+                    "SET tidewater.min_position = " + positionAfter("INSERT INTO plain SELECT count(*) FROM plain"));
+            String count = "SELECT count(*) FROM plain";
+            assertThat(outcome(applied, count)).isEqualTo(outcome(source, count));
+        } finally {
+            resumed.join();
         }
     }
 
