@@ -18,7 +18,7 @@ release that they name, so later work may have overtaken them. The [manual](../R
 | Consensus | [Old and empty disks](old-and-empty-disks.md), [two processes of one name](replaced-voters.md), [changing the leader](changing-leaders.md), [quorum reads](quorum-reads.md), [snapshots and held log](snapshots-and-held-log.md), [names that survive a power cut](durable-names.md) |
 | Built-in source | [The commit path](source-commit-path.md), [admitting by memory](admitting-by-memory.md), [three nodes of eight cores](source-on-eight-cores.md), [at full size](source-at-full-size.md), [its headroom](source-headroom.md), [large transactions](source-large-transactions.md), [counting pending rows](pending-bound.md) |
 | Built-in store | [Bytes bypass the group](store-bytes.md), [scaling it](store-scaling.md) |
-| The whole under load | [The baseline](baseline.md), [holding the peak](holding-the-peak.md), [more analysts](scale-out.md), [a billion rows](billion-rows.md), [a lived-in history](lived-in-history.md), [twenty billion rows](full-size.md), [where the time goes](where-the-time-goes.md), [the portal at full size](portal-at-full-size.md), [again, with large work held back](portal-at-full-size-2.md), [ten nodes on two cores](two-cores.md), [the figures of 0.2.0](figures-of-0.2.0.md), [those after the router and row security](figures-after-the-reshaping.md), [those before 0.5.0](figures-before-0.5.0.md), [those of 0.6.0](figures-of-0.6.0.md) |
+| The whole under load | [The baseline](baseline.md), [holding the peak](holding-the-peak.md), [more analysts](scale-out.md), [a billion rows](billion-rows.md), [a lived-in history](lived-in-history.md), [twenty billion rows](full-size.md), [where the time goes](where-the-time-goes.md), [the portal at full size](portal-at-full-size.md), [again, with large work held back](portal-at-full-size-2.md), [for the release](portal-at-full-size-3.md), [ten nodes on two cores](two-cores.md), [the figures of 0.2.0](figures-of-0.2.0.md), [those after the router and row security](figures-after-the-reshaping.md), [those before 0.5.0](figures-before-0.5.0.md), [those of 0.6.0](figures-of-0.6.0.md) |
 | Settings | [Switches that are off by default](switches.md) |
-| Checking the promises | [The simulation](simulation.md), [chaos](chaos.md), [an independent check](final-check.md), [the list of promises](promises.md), [its checks since 0.3.0](promise-checks.md), [those after 0.5.0](promise-checks-after-0.5.0.md), [that before 0.6.0](promise-check-0.6.0.md), [what the later fixes cost](costs-of-fixes-after-0.5.0.md), [the limits that stay](limits.md), [tiers of tests](test-tiers.md), [the scan of pages from outside](testing-pages.md) |
+| Checking the promises | [The simulation](simulation.md), [chaos](chaos.md), [an independent check](final-check.md), [the list of promises](promises.md), [its checks since 0.3.0](promise-checks.md), [those after 0.5.0](promise-checks-after-0.5.0.md), [that before 0.6.0](promise-check-0.6.0.md), [what the later fixes cost](costs-of-fixes-after-0.5.0.md), [the limits that stay](limits.md), [tiers of tests](test-tiers.md), [the scan of pages from outside](testing-pages.md), [tests that were eased](eased-tests.md), [long runs of the generators](long-runs-of-the-generators.md) |
 | Bugs | [One file for each](bugs): how it showed, its cause, the fix, its test and its cost. [Those mended along with the features of 0.4.0](bugs/fixed-after-0.3.0.md) share one. |
