@@ -35,6 +35,21 @@ The script looked for `tidewater_tenant_share` at a wrong address, and so waited
 
 Not tried: several hosts, TLS for clients, tables whose indexes take minutes to build, and high rates.
 
+## Again, with the release candidate
+
+Start-up of query nodes, metrics, `EXPLAIN` and idle polling changed afterwards, so we repeated it at 753fc2f2e, with the same nodes and a newly written checker.
+Each pair of tables had 60,000 orders. One read in twenty was also explained, half of those with `ANALYZE`. Both runs shared eight cores with other work, which filled them.
+
+| seed | source | commits | right answers | wrong | errors |
+|---|---|---|---|---|---|
+| 4 | PostgreSQL | 30,481 | 44,342 | 0 | 741, all on the query node that was restarting |
+| 5 | built-in | 15,373 | 34,951 | 0 | 1,058 on the query node that was restarting. Writers lost 2 connections while the leading source node restarted. |
+
+- No counter fell, and `verify` found both mirrors equal to their sources during the store nodes' turn.
+- A query node took 35 to 80 s to serve again, and 8 or 9 s more to take its tenants back. A built-in node took 45 to 100 s.
+- Of the three store nodes, 2 served again in run 4 and 2 in run 5 when we ended them, with the next one's restart under way.
+- The script failed, and no node did. Its first try passed a wrong option to `up`. In both runs it then took a line of `status` for a node's name, and was resumed by hand. So in run 4 `applied` stood still for seven minutes, while `live` went on.
+
 ## Stored clusters
 
 `StoredReleaseIT` opens 0.6.0 as it does the earlier releases. That script has the built-in source, so a second one stores two PostgreSQL sources, with pages by tenant, a history and an own table. The test reads it without capture or apply.
