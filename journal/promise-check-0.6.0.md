@@ -87,6 +87,24 @@ That last set was too slow for a check of 15 minutes, and its other two runs wer
 
 That sieve (`RewriteSieve`) ran in all seven longer runs of this recorder, and pausing apply did not bring it about in the short ones. Why was not found. **The checker now only says whether it ran, which is weaker.** The sieves of stored deletes ran everywhere, and are demanded.
 
+### On the release candidate
+
+A second tester (a model) ran that set once, with fresh seeds, on ten cores. It took 732 s. The whole test suite ran beside it, and the machine's load was 140 to 300.
+
+| seed | commit | run | faults | commits / answers / own | result |
+|---|---|---|---|---|---|
+| 3156501 | `753fc2f2e` | PostgreSQL, UUID keys | 10 | 516 / 1,144 / 59 | Held. |
+| 3156502 | `753fc2f2e` | Two shards, sparse keys | 14 | 1,140 / 1,417 / 66 | Held. |
+| 3156503 | `753fc2f2e` | Built in, dense keys | 7 | 691 / 2,267 / 94 | Held. |
+| 3156504 | `753fc2f2e` | Two sources, text keys | 8 | 1,240 / 1,349 / 71 | Held. |
+| | `753fc2f2e` | Empty secrets, and all 23 probes | 2 | | Held. |
+| 142833497785617 | `753fc2f2e` | Afterwards, `chaos --duration 150s`: built in, three store nodes, default faults | 7 | 10,682 / 1,528 by its own model | Held all 16 checks, with `fresh`, `progress`, `serving` and `explained`. Two of its four recoveries took 37 s. |
+
+The checker found all 23 spoiled events. The sieve of pending keys ran in none of the four recorded runs, so they do not check it on this commit.
+
+`chaos` did not have its cores to itself: other work shared at least two of the ten. It ran without `--dashboards`, with another seed, and never killed just two of the three store nodes. So it does not repeat 600110, whose failure stands.
+It caused no partition, power loss, clock jump, or slow or full disk, and its two query nodes cannot judge D115.
+
 ## Verdicts
 
 "Held" means in the cases tried, and not in every clause.
@@ -96,7 +114,8 @@ That sieve (`RewriteSieve`) ran in all seven longer runs of this recorder, and p
 | Broken, and fixed since | D106, D131, D140 |
 | Held in recorded runs | B1 to B3, B5, B6, B10 (races only), D1 to D3, D4 (pauses only), D6 (no power cuts), D11 to D17, D36, D41, D45 to D47, D51, D54, D56, D57, D59, D60, D62, D73, D74, D87 (crashes only), D90 (not timed), D95, D100 (no false alarm), D114, D117, D118, D119 (no lost run), D120, D121, D123, D127, D128, D132, D133, D135, D136, D138, D139 |
 | Held in a probe | D22, D27, D29, D40, D43, D48, D50, D63, D124, D125, D126, D129, D130, D134 |
-| Held in calm spells, but failed on busy cores, so not judged | B4, D5, D7, D115 |
+| Held in one short run of `chaos` on the release candidate, after failing on busy cores | B4, D5, D7 (two rounds of faults; its targets of 3 s and 10 s were not measured) |
+| Not judged: it needs five query nodes | D115 |
 | Not checked here | B7 to B9, B11, B12, the N rows, D122, D137, D141, and every other row of 0.5.0: among them failovers, restores, exclusions, upgrades, overload, clients and deployment |
 
 Nor were these tried: histories in Iceberg or across a gap, changing policies with several sources or shards, more than two of those, refused logins (which the new recorder does not count), and a standby at a high rate of commits.
