@@ -113,6 +113,9 @@ Seed 2 was run again at `d5193d28f`, twice at once and without checks (waited 16
 | One half | 1.40, 680, 240 | 1.16, 10,000, 1,978 | 0.89, 10,000, 2,199 | 0.73, 10,000, 1,238 | 1.07, 17 |
 | The other | 1.34, 623, 450 | 1.14, 10,000, 2,757 | 1.00, 10,000, 3,805 | 0.82, 10,000, 3,143 | 1.16, 26 |
 
+Seed 2 then ran twice at `81dc6eee7`, on 14 cores of an Intel Xeon and at lower rates. Beside a whole run of the tests it collapsed at 3,000 a second, and the compiler was 44% of one profile.
+With those cores to itself it served 4,000 a second at 0.66 to 0.75 ms each and a p99 of 9 to 13 ms, with a flat profile. So seed 2's queries are not dearer as such. Our guess is that a node which is overloaded before its code is compiled stays slow for minutes. That is untested.
+
 ## Large queries
 
 TPC-H at scale 1 on 8 cores, after each portal of 2M rows and while that of 20M ran on other cores. The figures are geometric means over the 22 queries, all of whose answers agreed.
