@@ -236,7 +236,8 @@ final class JavaMirror extends DuckDbMirror {
         return choice % 3 == 1
                 ? coded(batches, choice / 12 % 2 == 0)
                 : batches.stream()
-                        .map(batch -> coded(List.of(batch), choice / 12 % 2 == 0).getFirst())
+                        .map(batch ->
+                                coded(List.of(batch), choice / 12 % 2 == 0).getFirst())
                         .toList();
     }
 
